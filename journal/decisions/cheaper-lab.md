@@ -28,6 +28,28 @@ Both hops are played, so the relays stay where they are. One run each, as above 
 **A wrong guess:** the review expected the links to cost 1 µs. They cost about 6: each of five datagrams is copied twice, and a socket is read once for its link and again when the datagram is due.
 Both options together gain nothing, so they exclude each other.
 
+## What is left to cut
+
+Profiles of `250-cranes-both-ways` with rings and `--no-proxies`, on three cores of a busy machine. At d1d6d5e9, with 32 cranes, all took 35.5 µs a message.
+
+| | share of the samples | mostly |
+| --- | --- | --- |
+| the links | about 11% | two copies of each datagram, of which the second reads cold memory |
+| the load | 11.5% | Hawser's own library and readings of the clock. The checker is about 1.5%, and the traffic and payloads 1.1% |
+
+Apart from copying, no function of the lab has over 2.5%. The proxies between machines are as flat, and mostly in the kernel. These were tried with 24 cranes, by turns. Other programs spoiled over half of the runs, and the table has the rest.
+
+| µs a message | transport and links | load | |
+| --- | --- | --- | --- |
+| as it was | 47.0 | 6.45 | |
+| the links release only on whole milliseconds | 46.3 | 6.50 | within the noise, since a worker already gathers its input. Not kept |
+| the consoles wake once in 1 ms, and not in 0.25 | 46.9; 48.5 | 6.02; 6.22 | under 1% of all, and it would batch the transport's input for it. Not kept |
+
+**A wrong guess:** that the links cause extra turns. The only change is a cheaper hash for finding a datagram's link, whose gain is too small to measure here.
+The lab keeps nothing for a message once it is a third of a second old, and its timelines have at most 600 slots. With 32 cranes its own process held 26 MiB.
+
+So the lab stays at about 8 µs a message. If the transport falls to 0.6 of its 27.5, then 500 cranes take 23 cores and 700 take 33. That is calculated.
+
 ## Counts
 
 Times on a shared machine move by a fifth. `scripts/count-costs` counts instead, with a preloaded library, `perf` and callgrind.

@@ -44,7 +44,7 @@ A short tag may still be forgeable after a repeated nonce, as with GMAC, and sti
 
 ## A kernel of our own
 
-`hawser-codec/src/aegis.rs` keeps the state in AVX2 registers, and the library remains for processors with no VAES. A test holds it to the library's bytes at every length. Warm, on a busy Xeon, in ns:
+`hawser-codec/src/aegis/` keeps the state in AVX2 registers, and the library remains for processors with no VAES. A test holds it to the library's bytes at every length. Warm, on a busy Xeon, in ns:
 
 | 70 bytes; 1,250 bytes | a tag | the MAC | a key stream |
 | --- | --- | --- | --- |
@@ -55,6 +55,17 @@ So each call saves about 45 ns. By the count of calls, that is about 0.3 µs a m
 
 - **A wrong guess:** that the chain through each input's XOR set the pace. Moving the XOR behind the round gained under a tenth, and the same in the set-up nothing.
 - Not built: two tags at once with AVX-512, which took 67 ns each against the library's 160 in a prototype, and eight SipHashes at once. Beside this kernel each would save a relay under 2%.
+
+## AVX-512
+
+The kernel is now written once, for pairs of blocks. With AVX-512 a pair is one register, so two states fit, and a symbol is decrypted and authenticated in one pass. Warm, on a Zen 5, in ns for 1,206 bytes:
+
+| | a tag | the MAC | a key stream | to open |
+| --- | --- | --- | --- | --- |
+| AVX2 | 76 | 87 | 67 | 146 |
+| AVX-512 | 73 | 89 | 60 | 97 |
+
+One state alone gains nothing, since each update waits for the last. At a centre the change saves 86 ns a message, or 1.2%, which would not justify a kernel by itself.
 
 ## Small things
 

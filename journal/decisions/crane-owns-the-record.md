@@ -12,7 +12,7 @@ A *grant* names one assignment. The crane's `Record` has it, and the `Desk` has 
 - **Only a command puts a grant anywhere, and either end can drop it for good.** So nothing that a host remembers or forgets can give control.
 - **A host concludes nothing from what it has heard earlier.** It may believe in a session that its crane has long left. So it asks the crane about a claim, and only a crane that is still its own answers. In the same way a desk's claim counts against a grant only once it has seen a later ticket.
 - **The crane checks each Open against its driver,** and ends an epoch when its driver changes. That is the one check which a desk's own connection to the crane can use too: the record names a desk and a grant, and no route.
-- **A grant travels only once its command has succeeded.** The desk drops an unconfirmed one with its host's link. The host answers its caller only after the desk knows of the success, so a host that dies just then costs nothing.
+- **A grant travels only once its command has succeeded.** The desk drops an unconfirmed one with its host's session. The host answers its caller only after the desk knows of the success, so a host that dies just then costs nothing.
 - **A release that goes through the desk waits for the crane.** The desk says which drive it has left until some host brings it the crane's word. So any host can release it.
 
 The three steps of [the first design](desks.md#the-design) stay, and a desk that follows takes the same ones. The board's weak references to sessions are gone, with its own copy of the rules and the desk's.
@@ -81,7 +81,7 @@ The model has no streams, no reloads and no handshake. `program/api/following.rs
 
 ## What the outside check found
 
-Another model read the rules and played its suspicions on real processes. It got no second driver. The model had missed all of these: its judge excused every failed command, and the stories need more events than its bounds allow. Each but the last is now in `model/stories.rs`.
+Another model read the rules and played its suspicions on real processes. It got no second driver. The model had missed all of these: its judge excused every failed command, and the stories need more events than its bounds allow. Each is now in `model/stories.rs` or `program/api/following.rs`.
 
 | fault | change |
 | --- | --- |

@@ -26,3 +26,16 @@ signs.
 **A wrong guess.** Threads were first sized by messages a second alone. 400 streams of 50 a second got one thread in each
 proxy and ran 1.6 s late, on cores that were nearly full anyway: reports and heartbeats cost about what 600 messages a
 second do. A quiet stream now counts as that.
+
+## Destroying a centre's machine
+
+Spares used to run on their senders' own hosts, since an application could not move. Now the spare's host has a console of its own, which plays the same seeded traffic from the start, and is refused until the takeover.
+The checker changes to that host's clock at the stream's second epoch.
+
+Whoever destroys a machine is never on time. With the planned time, a loss that is late makes the old epoch seem to outlive its kill, and an early one leaves messages missing. Both are false breaches.
+The last message that came would be too kind: a transport that had stopped delivering earlier would have that time left out. So the loss is dated by the later of that message and the host's last answer to a probe.
+
+A lost host can have no checker, so it receives no stream. A run whose cranes send video loses its centre's processes on one machine only. For that the lab makes the scenario's receivers the initiators, as a real centre is.
+
+`scripts/lab-port-rehearsal` passed with 6 cranes on five hosts, of which two were destroyed. 0.53% missed in all, 0.007% without the 0.96 s until the spares had their cranes, and nothing stalled for over 5 ms.
+With 16 cranes its three cores were full, 11% missed, and the run failed as it should: 99.97% of the messages were clean.

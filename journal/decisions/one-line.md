@@ -1,6 +1,6 @@
 # Overload: one order of streams, and one line in it
 
-This replaces the rules of [overload.md](overload.md).
+This replaces the rules of [overload.md](overload.md). How the line moves was [replaced in turn](measured-room.md).
 
 ## The problem
 
@@ -11,7 +11,7 @@ A stalled receiver was also taken for a cut of all its paths, so its senders sen
 
 **The order is also the order of shedding.** A stream's input may wait the longer, the nearer it is to the front. A queue therefore grows only until the last streams have made room, which is a proportional controller
 with no estimate of capacity. The pause only saves the cost of reading what is shed anyway. So it can be patient, and a line that is too far back harms only the streams next to it.
-`hawser-plane/src/line.rs` has the four rules, and [the manual](../../docs/runtime.md#overload) their figures.
+`hawser-plane/src/line.rs` has the rules and their figures, and [the manual](../../docs/runtime.md#overload) what a user sees.
 
 An earlier prototype had a line, but no shedding in order. It had to pause at the first sign of a queue, and missed 7 to 17% with 10 ms stolen in every 30.
 
@@ -73,7 +73,7 @@ At twice its capacity, `relay_overload` has 90 to 93% of that in whole connectio
 
 ## A runaway crane
 
-The fair queue hides one connection's queue from the line, so such a connection has [a rule of its own](../../docs/runtime.md#overload). Its first form caused [D15](../bugs/open/D15-runaway-crane-reports-losses-late.md).
+The fair queue hides one connection's queue from the line, so such a connection has a rule of its own. Its first form caused [D15](../bugs/open/D15-runaway-crane-reports-losses-late.md).
 In virtual time, one crane sends 16 streams of 6,000 messages a second beside five ordinary cranes and seven parked ones. Figures are of seed 1, from 0.3 to 4 s.
 
 | | losses reported late | the worst neighbour's video | its own commands | its streams on time, summed |

@@ -1,6 +1,6 @@
 # Placing connections on threads by their load
 
-Moves are now off by default, because [they can lose messages](../bugs/open/A2-move-drops-queued-packets.md).
+Moves are now deleted (d1d6d5e9 has the code), because [they can lose messages](../bugs/fixed/A2-move-drops-queued-packets.md).
 
 **The problem (Z2).** A group of 32 ids was tied to one thread, whatever it carried. Ten neighbouring cranes at 100 Mbit/s filled one thread of four, and the only remedy was to renumber them.
 
@@ -57,9 +57,21 @@ On a machine with no free core, an overloaded thread got only half of one, and s
 
 It gained nothing. On the quiet machine nearly all misses come in the first second, before any measurement could end. Placing connections by their paths' rates at the start would be the next thing to try.
 
+## By the paths' rates, at the start
+
+That is what is built now. Each thread starts with its groups. One whose paths have over 4 Gbit/s, and over 1.25 times the mean, gives its fastest connections to the idlest threads. An even port keeps its trunks of 32.
+4 Gbit/s are 35 cranes, which take about half of a core with the fibre cut. Three busy neighbours and four light ones, on three threads, used 12, 7 and 7% of a core in the lab.
+At full size `uneven-port` missed 0.12, 0.23 and 0.75% of its video and no command, where 0.3.0 missed 27 to 30%. The bar is 0.1%.
+
+| option | why not |
+| --- | --- |
+| Place each peer as it is added | A peer that a reload replaces may still be leaving its old thread, and a relay refuses a trunk that is older than the attachment's. To remember every id for that would grow without end |
+| Place whole groups only | The four busy cranes of `uneven-port` are in one |
+
 ## Not done
 
-- A thread that gets under half of a core gives nothing away, even if it is overloaded.
+- A peer that is added later stays with its group, and a rate that a reload changes moves nothing.
 - Relays, and their threads, still follow the group.
-- A connection stays if it listens, or has a tunnel or a two-way stream. The kernel steers the first two by the group.
-- One with a reduced MTU stays, since its new trunk would have to find that again.
+- A connection stays if it listens, or has a tunnel or a two-way stream.
+- Only relays hold a peer to its rate. An end limits its work by that rate, and not its bytes.
+- The warning of `check` and `fleet` leaves out peers with one path or over 1 Gbit/s, whose rates are those of local links. `fleet` knows a host's threads only from `threads`.

@@ -1,7 +1,5 @@
 # A relay's heartbeat
 
-**Not in the product yet.** The code is f923d355. It was [taken back](../status.md#taken-back) with other changes.
-
 ## The problem
 
 With the fibre cut, the death of 5G's relay left the microwave alone until the initiator had heard nothing for 130 ms ([Z36](../bugs/open/Z36-a-relays-death-after-a-cut-costs-too-much.md)). On real processes the gap was up to 113 ms, and a crane's watchdog trips at about 150.
@@ -19,7 +17,7 @@ The limit was that long because silence says little. A radio fades, and a crane 
 
 ## The design
 
-[The protocol](../../docs/protocol.md) has the rules. There is still one way to leave a silent relay, `Pool::choose`. The heartbeats only let it know sooner, and 130 ms remains for hops that have none.
+[The protocol](../../docs/protocol.md#failover) has the rules. There is still one way to leave a silent relay, `Pool::choose`. The heartbeats only let it know sooner, and 130 ms remains for hops that have none.
 
 - **Once for a trunk.** The relay compares each trunk's packet number every 4 ms, and the end compares its time of last arrival. So no packet pays anything, and a centre's trunk, which is never silent, gets no heartbeat.
 - **The standby is the witness.** If it does not answer either, the fault is this end's link or thread.
@@ -51,6 +49,8 @@ On real processes, with one crane through its host, the fibre cut and bursts of 
 
 Whether a burst meets the death decides each run, so six runs show no gain in the mean at 40 ms, and cannot rule one out. The processor time of the heartbeats, and needless changes on a loaded host, have not been measured on real processes.
 
+With the product, `tests/failures/gaps.py --through-host` held its bars in three runs of each of four cases, on busy cores. The worst gap was 27 ms when the fibre's relay died, and 47 ms in a cut, where 5G's or the microwave's relay died or 5G's stalled for 100 ms. One run missed 74 messages, and the others at most 9.
+
 ## 25 or 40 ms
 
 25 ms loses less, and was the first choice. But a relay that becomes 30 ms slower is also silent for 30 ms, once. It was then left before [its sickness](sick-relays.md) was measured, so no alarm named it, and two tests of that failed.
@@ -60,7 +60,7 @@ A stall of 30 ms also costs as much with a move as without: 0.65 and 0.71 ms. Wi
 
 Video from the crane cannot be saved as a whole. It is lost on 5G from 20 ms before the death until the crane hears of the move, 70 ms after it, and only the last 33 ms can be sent again. So the microwave is alone for about 55 ms.
 In about one death of three it has a burst then. That costs about three times its own length, apparently since its copies are staggered, and so depend on older symbols. With messages at random times, the mean on 40 seeds is 8.6 ms (6.1 with 25 ms), so **the aim of 5 ms is missed there.**
-The test first demanded that aim, and now holds the mean to 12 ms. The next step is to tell the crane already when the standby has answered, so that it stops staggering.
+The test of that aim is expected to fail, and the bug stays open. The next step is to tell the crane already when the standby has answered, so that it stops staggering.
 
 ## A race in one scenario
 

@@ -1,6 +1,6 @@
 # A relay with more work than time
 
-The share now rises and falls with [the line](one-line.md#the-relay).
+[Today's rules](a-relay-sheds-nothing.md) have replaced most of these.
 
 ## The problem
 

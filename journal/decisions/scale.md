@@ -82,7 +82,7 @@ Each ran once. [`lab-bundles.md`](lab-bundles.md) has the earlier rehearsals.
 | processor time stolen: median machine, worst | 2.8%, 13% | 5.2%, 49% | 4.2%, 48% | 3.8%, 30% |
 | checker's clock error, ms | 2.0 | 4.0 | 3.5 | 3.0 |
 
-A second is [stalled](../../docs/testing.md#tracing-a-miss) for a crane if one of its hosts, or the network between them, stopped for over 10 ms. In each large run, every second was stalled for some crane.
+A second is stalled for a crane if one of its hosts, or the network between them, stopped for over 10 ms. In each large run, every second was stalled for some crane.
 
 #### Faults at full load
 
@@ -102,7 +102,7 @@ A relay with over 1,000 connections was not part of these runs. On one overloade
 
 #### How it was run
 
-The scenario is [`kestrel-trunked.toml`](../../scenarios/scale/kestrel-trunked.toml), for 60 s, in [the lab's two layouts](../../crates/hawser-lab/README.md#two-layouts-for-a-port), with
+The scenario is [`kestrel-trunked.toml`](../../scenarios/scale/kestrel-trunked.toml), for 60 s, in [the lab's two layouts](../../crates/hawser-lab/README.md#a-whole-port), with
 `--group-size 1 --pps-per-thread 20000`. Each machine for ends held 20 consoles and 20 cranes, with two threads for each role. About 185 Gbit/s crossed the real network in each large run.
 
 - **These runs do not show what trunks save.** With groups of one, a trunk holds one connection. A group of 32 would put 0.9 Gbit/s between one pair of machines, and this network stalls at far less.

@@ -1,7 +1,5 @@
 # The sender writes and counts in runs, which gains 3 to 5%
 
-The fetches that this page calls removed are still in the product, since the last steps were [taken back](../status.md#taken-back).
-
 **The problem.** A sender took 8 to 9 µs for a message of `250-cranes-trunked`, and 12 in `250-cranes-both-ways`. Each record
 went through the whole chain from its lane to its trunk, had an entry of its own in the path's account, and a destination of its
 own on the way to the socket. A prototype with raw pointers and AVX-512 had reached 0.82 in `trunked`, by four such changes and

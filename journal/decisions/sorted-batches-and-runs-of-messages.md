@@ -1,6 +1,6 @@
 # The receiver sorts its batches, and delivers in runs
 
-The fetches that this page calls removed are still in the product, since the last steps were [taken back](../status.md#taken-back).
+The next steps are in [heads and deliveries](heads-and-deliveries.md).
 
 ## The problem
 

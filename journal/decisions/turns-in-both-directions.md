@@ -1,7 +1,5 @@
 # Turns for an end that both sends and receives
 
-**Not in the product yet.** The code is in e7000dc7. It was [taken back](../status.md#taken-back) with other changes.
-
 ## The problem
 
 A prototype of the packet path gained most from long turns: 0.73 µs a message at a centre that only receives, and a ninth of the time at one that only sends.
@@ -22,7 +20,7 @@ A profile of the centre in `250-cranes-both-ways`, with 32 cranes on one thread 
 Sending and reading each have their own interval, in `hawser-worker/src/endpoint/pace.rs`. The turns between two readings take messages and serve timers, and leave the sockets alone.
 The rule is the same for every end. It follows from the streams, and not from the end's role.
 
-A thread that reads over 25 MB/s, and works for a tenth of its time, reads after a fifth of its receivers' slack, or 2.5 ms at most. It sends after a twentieth of its senders' slack, as before.
+A thread that reads over 25 MB/s, and works for a tenth of its time, reads after a fifth of its receivers' slack, or 2.5 ms at most. It sends after a tenth of its senders' slack, or a twentieth if one has high priority.
 It reads in every turn if any input is urgent: a stream of high priority, hop receipts or fast reports. So one urgent stream towards the centre ends the gain, until high priority has a socket of its own.
 
 - **A late reader loses nothing that has arrived,** if it reads before it gives up. So a hole ends the interval at four fifths of the time that it has left.
@@ -58,19 +56,29 @@ Misses are from the simulator: 16 cranes, threads for all roles, 8% of loss on b
 | two intervals, with the sender's longer turns | 1,045 ± 103 | 31.2; 48.0 | | 3.052 |
 | two intervals | 1,066 ± 104 | 30.7; 47.6 | | 3.059 |
 
-## Taken out: longer turns at a sender
+## Longer turns at a sender, and the test that stopped them
 
-A busy thread with no stream of high priority to send took a tenth of its slack, up to 1.5 ms. It is in "Read and send in long turns on a busy thread, each by its own slack".
-It is worth about a tenth at the centre of `trunked`, and nothing in `both-ways`, whose cranes receive commands.
+They are worth about a tenth at the centre of `trunked`, and nothing in `both-ways`, whose cranes receive commands.
 
-It fails `a_stall_does_not_hide_the_start_of_an_overload_from_a_sender`, which allows the alarm 25 ms more after a stall. That test plays one phase of the line's windows of 100 ms. We moved its start in ten steps of 10 ms:
+They failed `a_stall_does_not_hide_the_start_of_an_overload_from_a_sender`, which allows the alarm 25 ms more after a stall. That test plays one phase of the line's windows of 100 ms. We moved its start in ten steps of 10 ms:
 
 | | phases that break the limit | mean ms to the alarm: calm; after a stall |
 | --- | --- | --- |
 | turns as before | 5 of 10 | 165; 200 |
 | longer turns | 6 of 10 | 170; 218 |
 
-So the product keeps that limit only by luck, and any change of a sender's turns tosses the coin again. The line's windows should not begin anew at the end of a stall. Until then the sender's turns stay as they were.
+So the product kept that limit only by luck. **We guessed wrongly** that the line's windows began anew at the end of a stall. A trace shows another cause. A sender at three times its capacity sheds its whole queue, and its next turn
+is short and finds a short wait. That window counted as caught up, though it had shed nine tenths, and paid debt back. Now a window is behind if it has shed and was 95% busy.
+
+| ms to the alarm, over ten phases | calm: mean; worst | after a stall |
+| --- | --- | --- |
+| before | 172; 200 | 218; 275 |
+| a window that sheds is behind, unless it has had a short turn | 172; 200 | 208; 275 |
+| unless it was under 95% busy | 172; 200 | 190; 225 |
+
+The test now holds both figures to its 25 ms. The rest of the difference is not traced. After the later changes of the sender, it passes without this fix too.
+
+The batch that was taken back also had 21 alarms in `frequent_stalls_raise_no_alarm…`, where the record has 19. That figure is one alarm for each of 19 cranes, so two had a second one. With both halves alone it is 19 on all eight seeds. The 21 did not come again, and is not traced.
 
 ## What it costs
 
@@ -80,6 +88,7 @@ So the product keeps that limit only by luck, and any change of a sender's turns
 
 ## Not built
 
-- **A slower control plane.** The control packets and ticks are about a sixth of the centre's old time, spread thinly over many functions. Rarer ticks need a receiver that reports a silent path at once, or a cut is noticed later.
 - **Reports held until the tick.** A report becomes overdue about 28 ms after the last, so a hold of up to 20 ms would mostly wake that timer.
 - **A cheaper command.** With its repeats and ticks it takes about 30 µs of the centre. A repeat rides only with packets of its own path, and otherwise has a timer of its own.
+
+[A slower control plane](calm-connections.md) was tried too.

@@ -8,8 +8,8 @@ The outside scripts of the first fixes all held: 21 of 21, on a debug build of "
 
 | what | result |
 | --- | --- |
-| 23 mixes of assignments, cuts, reloads and restarts under a desk's commands | In 19 each command had one number at a crane, and every epoch began with the link's state. Two gave [UA7](../bugs/fixed/UA7-a-host-stops-while-its-desk-is-cut.md), and one [LD9](../bugs/open/LD9-a-desks-reload-logs-no-end.md). A killed desk leaves no count to compare. |
-| A sound stream at a gateway, beside other traffic | [FD8](../bugs/fixed/FD8-other-drops-make-a-sound-stream-late.md) and [FD9](../bugs/open/FD9-one-stray-packet-ends-received.md). |
+| 23 mixes of assignments, cuts, reloads and restarts under a desk's commands | In 19 each command had one number at a crane, and every epoch began with the link's state. Two gave [UA7](../bugs/fixed/UA7-a-host-stops-while-its-desk-is-cut.md), and one [LD9](../bugs/fixed/LD9-a-desks-reload-logs-no-end.md). A killed desk leaves no count to compare. |
+| A sound stream at a gateway, beside other traffic | [FD8](../bugs/fixed/FD8-other-drops-make-a-sound-stream-late.md) and [FD9](../bugs/fixed/FD9-one-stray-packet-ends-received.md). |
 | The cost of that evidence, at 2,000 messages a second | 42.2 to 42.8 µs of the receiver for each message, against 39.1 to 41.1 in 0.3.0. Three alternate runs on a busy machine, which include the other fixes. |
 | I22: fades of 1.2 to 7 s, in eight settings | The crane stayed in all, also in one in which 0.3.0 gave it away. A real takeover took as long as before, but 0.2 s longer with a keep-alive of 5 s. |
 | CL6: a stop, a crash or a restart of the sender, and a hidden pause | Nothing was silently late in five cases. With no pause, a reader that is 0.45 s behind gets its last messages named, and one that is 20 ms behind does not. |

@@ -9,7 +9,7 @@ Each had two cranes, three desks, one relay and up to two hosts on loopback, wit
 | --- | --- | --- |
 | One driver | every case's last half second | held |
 | No command after a confirmed release | a paused crane; a standby that does not hear the desk | **broken**: [OF3](../bugs/fixed/OF3-a-desk-drives-after-a-confirmed-release.md) |
-| A failed command never acts later, and none undoes a later one | commands and a reload at a host that is cut off; an old release; a failed repeat | **broken**: [OF1](../bugs/open/OF1-a-former-host-ends-a-drive.md), [OF2](../bugs/fixed/OF2-a-release-that-is-too-old-acts.md), [OF5](../bugs/fixed/OF5-a-failed-repeat-names-its-operator.md) |
+| A failed command never acts later, and none undoes a later one | commands and a reload at a host that is cut off; an old release; a failed repeat | **broken**: [OF1](../bugs/fixed/OF1-a-former-host-ends-a-drive.md), [OF2](../bugs/fixed/OF2-a-release-that-is-too-old-acts.md), [OF5](../bugs/fixed/OF5-a-failed-repeat-names-its-operator.md) |
 | Control that has ended never returns | a plain take, a crane's release, restarts of crane and desk, a desk that is removed or may only watch, a granting host that is replaced | held |
 | No ended grant returns | a former host after the crane's restart | **broken**, though it gave no control: [OF4](../bugs/fixed/OF4-an-old-grant-replaces-a-new-one.md) |
 | A drive outlasts a pause or a cut | 35 s of each at desk and crane, a host's pause, a relay's death; a former host that returns after 40 s | held |

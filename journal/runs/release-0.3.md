@@ -7,7 +7,7 @@ All ran on one shared machine, with a load of 45 to 100 on 22 cores.
 
 Ten hosts, each with a real systemd in namespaces of its own: five cranes, two centres' hosts, and three relays in two pools. The links had no delay or loss, and `nsenter` stood in for `ssh`.
 The old program made the fleet's files and ran under its own units. The inventory had `takeover_after = "500ms"`, a two-way entry, and an exception with a `generation` and a `key_version`.
-The commands were read from [the changelog](../../CHANGELOG.md#moving-a-running-port), and installed the new Debian package.
+The commands were read from [the changelog](../../CHANGELOG.md#moving-a-running-port-from-02), and installed the new Debian package.
 
 Each crane sent 500 messages of video a second. Both centres sent every crane 100 commands a second, 100 two-way requests, and in one run 100 datagrams through a tunnel. The applications checked every byte.
 

@@ -6,7 +6,7 @@ resources: [namespace.yaml, relays.yaml]
 images:
   # Give the place to which you pushed the image that scripts/image made, and its version.
   # Only a new tag starts a rolling update, so do not use `latest`.
-  - { name: hawser, newName: localhost/hawser, newTag: 0.3.0 }
+  - { name: hawser, newName: localhost/hawser, newTag: 0.4.0 }
 # Each generated name ends in a hash of the contents, so a change replaces the relays one by one.
 configMapGenerator:
   - { name: hawser-relay, files: [relay.toml] }

@@ -4,7 +4,8 @@ import math
 from itertools import pairwise
 from typing import NamedTuple
 
-from terminal import AT_CRANE, DELIVERED, NEW_EPOCH, SENT, Row
+from player import DELIVERED, LOST, NEW_EPOCH, SENT, Row
+from terminal import AT_CRANE, RECORDER
 
 DEADLINE = 0.060
 
@@ -31,6 +32,13 @@ def tally(rows: list[Row], writers: set[int], sinks: set[int], since: float, unt
     # While the desk changes, both write, and only one can be obeyed.
     count = len(due) // len(writers)
     return Tally(gap, max(0, count - sum(it in in_time for it in due)), count, epochs)
+
+
+def unnumbered(rows: list[Row]) -> int:
+    """How many more the crane's application has sent than the recorder's epochs have had, as messages or losses."""
+    at_recorder = [it for it in rows if it.sink == RECORDER]
+    numbers = sum(it.kind == DELIVERED for it in at_recorder) + sum(it.message for it in at_recorder if it.kind == LOST)
+    return sum(it.kind == SENT and it.writer == AT_CRANE for it in rows) - numbers
 
 
 def breaches(rows: list[Row], changed: tuple[float, float] | None) -> list[str]:

@@ -1,47 +1,23 @@
-"""One crane, two hosts, six relays, two desks and a recorder, from the unchanged files of `hawser fleet`."""
+"""One crane, two hosts, six relays, two desks and a recorder, and perhaps a crowd, from the files of `hawser fleet`."""
 
 import json
 import os
+import re
 import signal
-import struct
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
+
+from crowd import CRANES_EACH, Crowd, desk_of
+from player import LINKS, STALL, Link, Player, Row, local, relay_port, relays_of
 
 HAWSER = os.path.abspath(os.environ.get("HAWSER", "target/release/hawser"))
 CRANE, HOST, STANDBY = "crane-0001", "north-1", "south-1"
+CRANE_METRICS = local(7301)
 # The number of each writer and sink is 0 for the crane, and otherwise that of its desk.
-AT_CRANE, RECORDER = 0, 3
-SENT, DELIVERED, NEW_EPOCH, STALL = 0, 1, 4, 99
-
-
-class Link(NamedTuple):
-    name: str
-    mbit: int
-    centre_ms: int
-    crane_ms: int
-    min_delay_ms: int
-    jitter_ms: int
-
-
-LINKS = [Link("fibre", 45, 2, 6, 6, 0), Link("5g", 40, 5, 20, 22, 2), Link("microwave", 30, 10, 30, 35, 1)]
-
-
-class Row(NamedTuple):
-    """In the player's record, a stall has its start in place of the epoch, and wrong bytes a negative message."""
-
-    kind: int
-    sink: int
-    nanos: int
-    epoch: int
-    writer: int
-    message: int
-
-    @property
-    def at(self) -> float:
-        return self.nanos / 1e9
+AT_CRANE, RECORDER, UPLOAD = 0, 3, 4
 
 
 @dataclass(frozen=True)
@@ -49,6 +25,11 @@ class Options:
     far: bool
     fades: bool
     down: bool
+    through_host: bool
+    # With the first, and how many messages a second each of the others sends.
+    cranes: int
+    rate: int
+    upload: bool
 
 
 def toml(value: Any) -> str:
@@ -61,23 +42,35 @@ def hawser(*words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([HAWSER, *map(str, words)], capture_output=True, text=True, timeout=60)
 
 
-def local(port: int) -> str:
-    return f"127.0.0.1:{port}"
+def build_player(home: str) -> None:
+    """Puts it where a `Player` in a folder of `home` finds it, and has it note each core's stalls there."""
+    player = f"{home}/player"
+    subprocess.run(["cc", "-O2", "-w", "-o", player, Path(__file__).with_name("player.c"), "-lm"], check=True)
+    for core in os.sched_getaffinity(0):
+        with open(f"{home}/stalls{core}", "w") as stalls:
+            subprocess.Popen(["taskset", "-c", str(core), player], stdout=stalls)
 
 
-def relay_port(number: int) -> int:
-    """Where it listens. Cranes, hosts and desks reach it through the next three ports."""
-    return 11000 + 10 * number
+def longest_stall_ms(rows: list[Row], since: float, until: float) -> float:
+    lines = (line for it in Path("..").glob("stalls*") for line in it.read_text().splitlines(keepends=True))
+    spans = [(int(line.split()[0]), int(line.split()[1])) for line in lines if line.endswith("\n")]
+    spans += [(it.epoch, it.nanos) for it in rows if it.kind == STALL]
+    return max(((end - start) / 1e6 for start, end in spans if since < end / 1e9 < until), default=0)
 
 
-class Terminal:
+def start_service(node: str, file: Path, kind: str) -> subprocess.Popen[bytes]:
+    with open(f"{node}.log", "a") as log, open(f"{node}.err", "a") as errors:
+        return subprocess.Popen([HAWSER, kind, str(file)], stdout=log, stderr=errors)
+
+
+def moved(text: str, addresses: dict[str, str]) -> str:
+    return re.sub(r"127\.0\.0\.1:\d+", lambda it: addresses.get(it[0], it[0]), text)
+
+
+class Terminal(Player):
     def __init__(self, seed: int, options: Options) -> None:
+        super().__init__("record", seed)
         self.options = options
-        self.player = subprocess.Popen(
-            ["../player", "record"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
-        self.links: dict[str, dict[str, float]] = {}
-        self.wires = 0
         # The wire from the crane to each relay.
         self.last_hops: dict[str, int] = {}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
@@ -85,50 +78,71 @@ class Terminal:
         self.driver = 1
         # When a change of desks was asked for, and when it was confirmed.
         self.changed: tuple[float, float] | None = None
-        self.tell(f"seed {seed}")
-        inventory = self.inventory()
-        Path("inventory.toml").write_text("".join(f"{key} = {toml(it)}\n" for key, it in inventory.items()))
-        done = hawser("fleet", "inventory.toml", "--out", "fleet")
-        assert done.returncode == 0, done.stderr
+        # When the relays had the revocation.
+        self.revoked_at: float | None = None
+        others = range(2, options.cranes + 1)
+        shares = (others[it : it + CRANES_EACH] for it in range(0, len(others), CRANES_EACH))
+        self.crowd = [Crowd(it, seed, options.far, options.fades) for it in shares]
+        self.listed = self.inventory()
+        self.write_fleet()
         self.files = {it.stem: it for it in sorted(Path("fleet").rglob("*.toml"), reverse=True)}
         # A desk that calls the crane's relays itself has its own way to them.
-        for file in self.files["desk-0001"], self.files["desk-0002"]:
-            for port in (relay_port(int(relay[-2:])) for relay in self.last_hops):
-                file.write_text(file.read_text().replace(local(port + 2), local(port + 3)))
-        for number, port in enumerate([7302, 7410, 7420, 7430]):
+        ports = [relay_port(relay) for link in LINKS for relay in relays_of(link)]
+        moves = dict.fromkeys(["desk-0001", "desk-0002"], {local(it + 2): local(it + 3) for it in ports})
+        for node, own in [*moves.items(), *(it for share in self.crowd for it in share.moves.items())]:
+            self.move(node, own)
+        self.move(CRANE, {}, f'metrics = "{CRANE_METRICS}"\n')
+        for number, port in enumerate([7302, 7410, 7420, 7430, 30001]):
             self.tell(f"sink {number} {port}")
 
+    def write_fleet(self) -> None:
+        Path("inventory.toml").write_text("".join(f"{key} = {toml(it)}\n" for key, it in self.listed.items()))
+        done = hawser("fleet", "inventory.toml", "--out", "fleet")
+        assert done.returncode == 0, done.stderr
+
+    def move(self, node: str, addresses: dict[str, str], top: str = "") -> None:
+        """Has a node run a copy of its file, with other addresses and perhaps more keys."""
+        text, self.files[node] = top + self.files[node].read_text(), Path(f"{node}.toml")
+        self.files[node].touch(0o600)
+        self.files[node].write_text(moved(text, addresses))
+
     def inventory(self) -> dict[str, Any]:
-        pools = [self.pool(index, link) for index, link in enumerate(LINKS, 1)]
+        pools = [self.pool(link) for link in LINKS]
         video = {"name": "video", "from": "crane", "crane_gateway": local(7300), "desk_gateway": local(7400)}
         commands = {"name": "commands", "from": "centre", "crane_gateway": local(7302), "desk_gateway": local(7402)}
         (video if self.options.down else commands)["priority"] = "high"
         in_room = {"address": local(7409)}
         if self.options.far:
             pools.append(self.wan())
+        streams = [video, commands]
+        if self.options.upload:
+            upload = {"name": "upload", "from": "crane", "priority": "low", "deadline": "1s"}
+            streams.append(upload | {"crane_gateway": local(7304), "centre_gateway_base": local(30000)})
+        cranes = self.options.cranes
+        drivers = dict(numbers=f"1-2, 4-{desk_of(cranes)}" if cranes > 1 else "1-2", may="control", port_step=10)
+        route = {} if self.options.through_host else {"route": "direct"}
         return {
             "tokens_expire": "2099-01-01",
             "take_waiting": True,
             "takeover_after": "500ms",
             "pool": pools,
-            "stream": [{**it, "framed": True} for it in (video, commands)],
+            "stream": [{**it, "framed": True} for it in streams],
             "centre": {
-                "north": {"hosts": {HOST: "1"}, "threads": 1},
-                "south": {"hosts": {}, "standby": {STANDBY: "1"}, "threads": 1},
+                "north": {"hosts": {HOST: f"1-{cranes}"}, "threads": 1},
+                "south": {"hosts": {}, "standby": {STANDBY: f"1-{cranes}"}, "threads": 1},
             },
             "desks": [
-                dict(numbers="1-2", may="control", port_step=10, **{"pools": ["wan"]} if self.options.far else in_room),
+                {**drivers, **route, **({"pools": ["wan"]} if self.options.far else in_room)},
                 dict(numbers="3", may="watch", port_step=10, **in_room),
             ],
         }
 
-    def pool(self, index: int, link: Link) -> dict[str, Any]:
+    def pool(self, link: Link) -> dict[str, Any]:
         name, relays = link.name, []
-        loss = dict(loss=0.05, burst=20, fade=10 * self.options.fades) if link.jitter_ms else dict(loss=0.0001)
-        self.link(name, delay=link.crane_ms, jitter=link.jitter_ms, mbit=link.mbit, **loss)
+        self.last_hop(name, link, self.options.fades)
         self.link(f"{name} at a host", delay=link.centre_ms)
         self.link(f"{name} at a desk", delay=link.centre_ms + 8 * self.options.far)
-        for number in index * 10 + 1, index * 10 + 2:
+        for number in relays_of(link):
             port, self.last_hops[f"{name}-{number}"] = relay_port(number), self.wires
             for step, hop in enumerate([name, f"{name} at a host", f"{name} at a desk"], 1):
                 self.wire(port + step, port, hop)
@@ -145,27 +159,10 @@ class Terminal:
             relays.append(dict(numbers=str(number), listen=local(port), address=local(port + 1)))
         return dict(name="wan", rate="1Gbit/s", min_delay="8ms", cranes=False, relays=relays, threads=1)
 
-    def tell(self, line: str) -> list[int]:
-        assert self.player.stdout
-        print(line, file=self.player.stdin, flush=True)
-        return [int(it) for it in self.player.stdout.readline().split()]
-
-    def link(self, name: str, **settings: float) -> None:
-        clean: dict[str, float] = dict(id=len(self.links), delay=0, jitter=0, loss=0, burst=1, fade=0, cut=0, mbit=0)
-        link = self.links.setdefault(name, clean)
-        link.update(settings)
-        self.tell("link " + " ".join(map(str, link.values())))
-
-    def wire(self, port: int, to: int, link: str) -> None:
-        self.tell(f"wire {self.wires} {port} {to} {self.links[link]['id']}")
-        self.wires += 1
-
     def start(self, *nodes: str) -> None:
         for node in nodes:
             file = self.files[node]
-            with open(f"{node}.log", "a") as log, open(f"{node}.err", "a") as errors:
-                words = [HAWSER, "relay" if "relays" in file.parts else "endpoint", str(file)]
-                self.running[node] = subprocess.Popen(words, stdout=log, stderr=errors)
+            self.running[node] = start_service(node, file, "relay" if "relays" in file.parts else "endpoint")
 
     def kill(self, *nodes: str, how: signal.Signals = signal.SIGKILL) -> None:
         for node in nodes:
@@ -173,13 +170,23 @@ class Terminal:
         for node in nodes:
             self.running.pop(node).wait()
 
-    def pause(self, node: str, ms: int) -> None:
-        self.running[node].send_signal(signal.SIGSTOP)
-        time.sleep(ms / 1000)
-        self.running[node].send_signal(signal.SIGCONT)
+    def pause(self, ms: int, *nodes: str) -> None:
+        for how in signal.SIGSTOP, signal.SIGCONT:
+            for node in nodes:
+                self.running[node].send_signal(how)
+            time.sleep(ms / 1000 if how == signal.SIGSTOP else 0)
 
-    def assign(self, desk: int, mode: str = "control") -> bool:
-        return not hawser("desk", mode, f"desk-{desk:04}", CRANE).returncode
+    def assign(self, desk: int, mode: str = "control", crane: int = 1) -> bool:
+        at_host = ["--pid", self.running[HOST].pid] if self.crowd else []
+        return not hawser("desk", mode, f"desk-{desk:04}", f"crane-{crane:04}", *at_host).returncode
+
+    def revoke(self, **entry: object) -> None:
+        """Only the relays get their new files."""
+        self.listed |= entry
+        self.write_fleet()
+        for relay in self.last_hops:
+            assert not hawser("reload", self.running[relay].pid).returncode, "the reload has failed"
+        self.revoked_at = time.monotonic()
 
     def change_desk(self, desk: int) -> None:
         self.driver, asked = desk, time.monotonic()
@@ -190,11 +197,17 @@ class Terminal:
     def begin(self) -> None:
         """Desk 1 drives, and all three writers send."""
         self.start(*self.files)
-        until = time.monotonic() + 15
-        while not (self.assign(RECORDER, "watch") and self.assign(1)):
-            errors = "".join(it.read_text()[-300:] for it in Path().glob("*.err"))
-            assert time.monotonic() < until, f"the terminal has not come up: {errors}"
-            time.sleep(0.1)
+        others = ((desk_of(it), "control", it) for share in self.crowd for it in share.cranes)
+        for assignment in [(RECORDER, "watch", 1), (1, "control", 1), *others]:
+            until = time.monotonic() + 15
+            while not self.assign(*assignment):
+                errors = "".join(it.read_text()[-300:] for it in Path().glob("*.err"))
+                assert time.monotonic() < until, f"the terminal has not come up: {errors}"
+                time.sleep(0.1)
+        for share in self.crowd:
+            share.begin(self.options.rate)
+        if self.options.upload:
+            self.tell(f"send {UPLOAD} 7304 400 4 1200")
         for writer, port in enumerate([7300, 7412, 7422]):
             is_video = (writer == AT_CRANE) != self.options.down
             self.tell(f"send {writer} {port} " + ("250 8 1200" if is_video else "100 1 100"))
@@ -217,12 +230,17 @@ class Terminal:
             for node, child in self.running.items()
         }
 
-    def rows(self) -> list[Row]:
-        self.tell("flush")
-        data = Path("record").read_bytes()
-        return [Row(*it) for it in struct.iter_unpack("iiqQii", data[: len(data) // 32 * 32])]
+    def log(self, node: str, event: str) -> list[dict[str, Any]]:
+        lines = Path(f"{node}.log").read_text().splitlines(keepends=True)
+        return [it for it in (json.loads(line) for line in lines if line.endswith("\n")) if it["event"] == event]
+
+    def refused_at_crane(self) -> int:
+        """The messages of its video that came while it had no epoch. They have no numbers."""
+        status = json.loads(hawser("status", "--json", CRANE_METRICS).stdout)
+        return int(status["endpoint"]["messages"]["refused"])
 
     def end(self) -> None:
         self.kill(*self.running)
-        self.player.kill()
-        self.player.wait()
+        for share in self.crowd:
+            share.player.end()
+        super().end()

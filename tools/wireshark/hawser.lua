@@ -1,4 +1,4 @@
--- A Wireshark dissector for Hawser, version 4. docs/protocol.md and docs/coding.md name the fields.
+-- A Wireshark dissector for Hawser, version 5. docs/protocol.md and docs/coding.md name the fields.
 --
 -- It shows the fields that are not encrypted, and needs no keys. Messages and control frames are encrypted.
 
@@ -7,9 +7,10 @@ local hawser = Proto("hawser", "Hawser")
 local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, TRUNK, WRONG_VERSION = 0, 1, 2, 14, 15
 local TYPES = { [0] = "Initial", "CookieReply", "InitialWithCookie", [TRUNK] = "Trunk", [WRONG_VERSION] = "WrongVersion" }
 local ATTACH, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED = 1, 3, 4, 5, 6, 7, 8, 9
-local ACK, PART, HOP_RECEIPT, SKIPPED = 2, 10, 11, 12
+local ACK, PART, HOP_RECEIPT, SKIPPED, TRUNK_RECEIPT = 2, 10, 11, 12, 13
 local KINDS = {
     [ACK] = "Ack", [PART] = "Part", [HOP_RECEIPT] = "HopReceipt", [SKIPPED] = "Skipped",
+    [TRUNK_RECEIPT] = "TrunkReceipt",
     [ATTACH] = "Attach", [STATUS] = "Status", [INITIATION] = "Initiation", [RESPONSE] = "Response",
     [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
@@ -18,7 +19,7 @@ local ROLES = { [0] = "initiator", "responder" }
 local CHALLENGE = 8
 local WAIT_REST = 1 + CHALLENGE
 local HISTORY = 9
-local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF, RECEIPT_REQUEST = 4, 32, 1, 2, 3, 4, 5, 6
+local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF, RECEIPT_REQUEST = 5, 32, 1, 2, 3, 4, 5, 6
 local SLACK = 9
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
@@ -51,8 +52,13 @@ number("version", 1, "Version")
 number("token.connection", 4, "Token: connection")
 number("token.console", 1, "Token: console", base.DEC, nil, 0x0e)
 number("token.role", 1, "Token: role", base.DEC, ROLES, 0x01)
+number("token.for_drive", 1, "Token: derived for a drive", base.DEC, nil, 0x80)
 number("token.rate", 8, "Token: rate, bit/s")
 number("token.expires", 8, "Token: expires, s since 1970")
+number("token.grant", 8, "Token: grant", base.HEX)
+number("token.desk", 4, "Token: the desk's connection")
+number("token.desk_version", 4, "Token: the desk's version")
+number("token.issued", 8, "Token: issued, ms since 1970")
 bytes("client_key", 32, "Client key")
 number("trunk.keep", 8, "Trunk to keep, ns")
 number("issued", 8, "Issued, ns")
@@ -68,6 +74,8 @@ bytes("trunk.padding", nil, "Padding")
 bytes("trunk.tag", TAG, "Trunk tag")
 fields.record = ProtoField.none("hawser.record", "Record")
 number("kind", 1, "Kind", base.DEC, KINDS, 0xf0)
+flag("read_first", 8, "Read first")
+flag("urgent", 4, "Urgent")
 flag("congested", 2, "Congested")
 flag("alone", 1, "Alone")
 number("console", 1, "Console", base.DEC, nil, 0xe0)
@@ -81,6 +89,7 @@ number("generation", 4, "Generation")
 flag("hop.hears_peer", 1, "Hears peer")
 flag("hop.migrating", 2, "Migrating")
 flag("hop.no_controller", 4, "No controller")
+flag("hop.wants_heartbeat", 8, "Wants heartbeats")
 number("hop.rate", 8, "Rate, bit/s")
 number("hop.mtu", 2, "MTU")
 number("hop.horizon", 4, "Horizon, µs")
@@ -98,8 +107,10 @@ number("receipt.wanted", 1, "Hop receipts wanted: stream byte")
 number("receipt.held", 2, "Held, in units of 16 µs")
 number("receipt.first", 4, "First symbol that may be wanted, low bits")
 bytes("receipt.bitmap", nil, "Known symbols")
-number("skipped.kind", 1, "Kind of the skipped packet", base.DEC, KINDS)
-bytes("skipped.content", nil, "Its content, up to the first byte of the payload")
+number("receipt.member", 1, "Member")
+number("skipped.size", 2, "Size of the whole content, plus 32768 for a repair")
+bytes("skipped.head", nil, "Its content before the payload")
+bytes("skipped.tag", nil, "The start of its tag")
 number("date", 8, "Date, in ns since 1970")
 bytes("changes", 1, "Changes of the controller, as a varint")
 bytes("control_proof", 16, "Proof of control")
@@ -116,6 +127,7 @@ flag("status.renew", 1, "Asks for a new trunk")
 flag("status.rush", 2, "Many look for their peers")
 flag("status.has_timeout", 4, "Has the next hop's timeout")
 flag("status.has_request", 8, "Wants hop receipts")
+flag("status.heartbeats", 16, "Sends heartbeats")
 number("status.timeout", 1, "Timeout of the next hop, ms")
 number("status.onward_mtu", 2, "MTU of the hop to the other end")
 
@@ -128,7 +140,7 @@ number("part.count", 1, "Count")
 bytes("part.bytes", nil, "Bytes")
 
 number("current", 8, "Current session", base.HEX)
-number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch", "take waiting", "full", "stalling", "release" })
+number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch", "take waiting", "full", "stalling", "release", "unanswered" })
 number("term", 4, "Term")
 number("controller", 1, "Controller, or 255 for none, or 254 in a Wait")
 number("wait_reason", 1, "The crane waits for: 0 its disk, 1 a take, 2 its challenge")
@@ -224,8 +236,11 @@ end
 
 local function claims(r)
     r:field("token.connection")
-    r:flags("token.console", "token.role")
+    local holder = r:flags("token.for_drive", "token.console", "token.role")
     r:fields("token.rate", "token.expires")
+    if holder < 0x80 then return end
+    r:field("token.grant")
+    if holder % 2 == 0 then r:fields("token.desk", "token.desk_version", "token.issued") end
 end
 
 local function initial(r)
@@ -259,7 +274,7 @@ local HOP_REPORT_FIELDS = {
 
 local function hop_report(r)
     r:field("generation")
-    r:flags("hop.hears_peer", "hop.migrating", "hop.no_controller")
+    r:flags("hop.hears_peer", "hop.migrating", "hop.no_controller", "hop.wants_heartbeat")
     r:fields("hop.rate", "hop.mtu", "hop.horizon")
     local loss = r:field("hop.loss"):uint()
     local tick = r:field("hop.tick"):uint()
@@ -276,7 +291,7 @@ local function relay_status(r)
     for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent", "dropped" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
-    local more = r:left() > 0 and r:flags("status.renew", "status.rush", "status.has_timeout", "status.has_request") or 0
+    local more = r:left() > 0 and r:flags("status.renew", "status.rush", "status.has_timeout", "status.has_request", "status.heartbeats") or 0
     if bits(more, 0, 1) == 1 then table.insert(words, "renew") end
     if bits(more, 2, 1) == 1 then r:field("status.timeout") end
     if bits(more, 3, 1) == 1 then r:within(r:varint(), r.tree, receipt_request) end
@@ -406,17 +421,19 @@ local BODIES = {
         end
         return ("%d streams"):format(count)
     end,
+    [TRUNK_RECEIPT] = function(r)
+        local count = math.floor(r:left() / 8)
+        for _ = 1, count do r:fields("receipt.member", "session", "stream", "receipt.first") end
+        return ("%d entries"):format(count)
+    end,
     [SKIPPED] = function(r)
-        local count = 0
-        while r:left() > 0 do
-            r:field("skipped.kind")
-            r:within(r:take(1):uint(), r.tree, data(function(cut)
-                cut:field("skipped.content", cut:left())
-                return ""
-            end))
-            count = count + 1
-        end
-        return ("%d packets"):format(count)
+        r:field("session")
+        local stream = r:field("stream"):uint()
+        r:field("packet_number")
+        r:field("skipped.head", r:left() - 5)
+        local size = r:field("skipped.size"):uint()
+        r:field("skipped.tag", 3)
+        return ("stream %d, %s"):format(stream, size >= 0x8000 and "repair" or "source")
     end,
     [RECODED] = function(r)
         r:field("session")
@@ -435,7 +452,7 @@ local function record(r, opener, path)
     local head = r:take(RECORD_HEAD)
     local kind, length = bits(head(0, 1):uint(), 4, 4), head(2, 2):uint()
     local tree = r.tree:add(fields.record, r.tvb(r.at - RECORD_HEAD, RECORD_HEAD + math.min(length, r:left())))
-    for _, name in ipairs { "kind", "congested", "alone" } do tree:add(fields[name], head(0, 1)) end
+    for _, name in ipairs { "kind", "read_first", "urgent", "congested", "alone" } do tree:add(fields[name], head(0, 1)) end
     for _, name in ipairs { "console", "member" } do tree:add(fields[name], head(1, 1)) end
     local connection = opener - opener % GROUP_SIZE + head(1, 1):uint() % GROUP_SIZE
     if kind == ACK or kind == PART then connection = opener end
@@ -474,6 +491,7 @@ local function datagram(r, summaries)
         return table.insert(summaries, describe(TYPES[type], opener:uint(), path))
     end
     r:field("trunk.packet_number")
+    if r:left() == TAG then table.insert(summaries, "Heartbeat") end
     r:before("trunk.tag", function()
         while r:left() > 0 and r.tvb(r.at, 1):uint() >= 16 do
             table.insert(summaries, record(r, opener:uint(), path))
@@ -551,7 +569,7 @@ local function is_hawser(tvb)
     local function value(offset, width) return tvb(body_at + offset, width):uint() end
     if kind == STATUS and size >= SHORTEST_HOP_REPORT then
         local flags, high_rate, mtu = value(4, 1), value(5, 2), value(13, 2)
-        return flags < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
+        return flags < 12 and flags % 8 < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
     elseif kind == CONTROL and size >= SHORTEST_CONTROL then
         -- A path's packet number starts just below 2³², and takes years to reach 2⁴⁰.
         local high, low = value(2, 4), value(6, 4)

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use crate::symbol_set::{self, SymbolSet};
-use crate::{MAX_SPAN, Work, field};
+use crate::{MAX_SPAN, Work};
 
 /// The seed, with which every equation starts.
 pub(crate) const SEED_LEN: usize = 2;
@@ -46,7 +46,7 @@ pub enum Malformed {
 impl<'a> Equation<'a> {
     /// Parses all of `bytes` as one equation. Its truncated symbol numbers are expanded near
     /// `near`.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8], near: u64) -> Result<Self, Malformed> {
         let mut rest = bytes;
         let seed = u16::from_be_bytes(symbol_set::take(&mut rest)?);
@@ -102,23 +102,6 @@ impl<'a> Equation<'a> {
         self.header
     }
 
-    /// Appends the equation with a payload that is made afresh from its symbols, and returns the work. If `symbol`
-    /// lacks one, it appends nothing.
-    pub fn write_from<'s>(
-        &self,
-        symbol: impl Fn(u64) -> Option<&'s [u8]>,
-        out: &mut Vec<u8>,
-    ) -> Option<Work> {
-        let (mut longest, mut count) = (0, 0);
-        for number in self.runs().flatten() {
-            (longest, count) = (longest.max(symbol(number)?.len()), count + 1);
-        }
-        out.extend(self.header);
-        let terms = self.terms().filter_map(|(number, factor)| Some((factor, symbol(number)?)));
-        field::add_terms(symbol_set::append_zeros(out, longest), terms);
-        Some(self.expansion_work() + Work::terms(count, longest))
-    }
-
     /// The work of walking over the [terms](Self::terms), and of writing out a coefficient for each
     /// symbol of the span.
     pub fn expansion_work(&self) -> Work {
@@ -135,7 +118,8 @@ impl<'a> Equation<'a> {
     }
 
     /// The work of walking over the runs.
-    pub(crate) fn runs_work(&self) -> Work {
+    #[inline]
+    pub fn runs_work(&self) -> Work {
         Work::steps(RUN_STEPS * (self.seeded.max_runs() + self.listed.max_runs()))
     }
 

@@ -51,7 +51,7 @@ pub(crate) struct SymbolSet<'a> {
 
 impl<'a> SymbolSet<'a> {
     /// Takes a set off the front of `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &mut &'a [u8], near: u64) -> Result<Self, Malformed> {
         let first = expand(u32::from_be_bytes(take(bytes)?).into(), 32, near);
         let shape = u16::from_be_bytes(take(bytes)?);

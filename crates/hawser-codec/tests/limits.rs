@@ -3,7 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use hawser_codec::{Added, Decoder, Encoder, Equation, MAX_ROWS, MAX_SPAN, Origins, Recoder, Work};
+use hawser_codec::{
+    Added, Decoder, Encoder, Equation, MAX_ROWS, MAX_SPAN, OpenSums, Origins, Recoder, Staging,
+    Work, field,
+};
 
 const LEN: usize = 100;
 
@@ -224,55 +227,57 @@ fn with_a_mix_for_each_source_each_is_new_true_and_of_the_whole_window() {
     }
 }
 
-/// Frames, windows and rates swing, with gaps, copies, repairs and sources that are too long.
+/// Sources come with gaps, out of order, twice and too long, beside repairs of those that are missing.
 #[test]
-fn running_sums_change_no_equation_and_save_most_of_the_work() {
-    for seed in 0..40 {
-        let (mut rng, is_steady) = (fastrand::Rng::with_seed(seed), seed % 4 == 0);
-        let (mut sent, mut relay) = (Encoder::new(0, 400), Recoder::new(256));
-        let (mut held, mut works) = (VecDeque::new(), [Work(0); 2]);
-        for frame in 100..700 {
-            let is_odd = |rng: &mut fastrand::Rng| !is_steady && rng.u8(..) == 0;
-            let oldest = frame - if is_odd(&mut rng) { rng.u64(..30) } else { 30 };
-            relay.retire_stamped_before(oldest);
-            held.retain(|&(_, stamp, _)| stamp >= oldest);
-            for _ in 0..rng.usize(..8) {
-                let len = if is_odd(&mut rng) { 400 } else { rng.usize(1..200) };
+fn each_open_sum_is_true_and_has_all_the_sources_since_it_began_that_fit() {
+    for seed in 0..60 {
+        let (mut rng, is_clean) = (fastrand::Rng::with_seed(seed), seed % 3 == 0);
+        let room = if seed % 3 == 1 { 220 } else { 400 };
+        let (mut sent, mut relay) = (Encoder::new(0, 500), Recoder::new(256));
+        let (mut sums, mut staging) = (OpenSums::default(), Staging::default());
+        let (mut begun, mut written) = (VecDeque::new(), 0);
+        for frame in 0..500 {
+            let is_odd = |rng: &mut fastrand::Rng| !is_clean && rng.u8(..100) == 0;
+            for _ in 0..rng.u8(..3) {
+                sums.begin(rng.u16(..), frame);
+                begun.push_back(sent.window().end);
+            }
+            for _ in 0..rng.usize(..if is_clean { 12 } else { 40 }) {
+                let len = if is_odd(&mut rng) { 500 } else { rng.usize(1..200) };
                 let newest = sent.push(len, |symbol| rng.fill(symbol));
-                let number = newest.saturating_sub(if is_odd(&mut rng) { 3 } else { 0 });
-                relay.hold_source(number, sent.symbol(number), frame);
-                held.push_back((number, frame, None));
-            }
-            let has_repair = !is_steady && !held.is_empty() && rng.u8(..40) == 0;
-            if has_repair {
-                let bytes = repair(&sent, 1, 0..1);
-                relay.hold_equation(&Equation::parse(&bytes, 0).unwrap(), frame);
-                held.push_back((0, frame, Some(bytes)));
-            }
-            for _ in 0..rng.usize(..3) * usize::from(is_steady || frame % 200 < 150) {
-                let [mut mix, mut plain] = [Vec::new(), Vec::new()];
-                relay.take_work();
-                if !relay.write_recoded(rng.u16(..), 300, &mut mix) {
+                if !is_clean && rng.u8(..6) == 0 {
+                    let bytes = repair(&sent, 1, newest..newest + 1);
+                    relay.hold_equation(&Equation::parse(&bytes, 0).unwrap(), frame);
                     continue;
                 }
-                let mut fresh = Recoder::new(256);
-                for (number, _, repair) in &held {
-                    match repair {
-                        Some(it) => fresh.hold_equation(&Equation::parse(it, 0).unwrap(), 0),
-                        None => fresh.hold_source(*number, sent.symbol(*number), 0),
-                    }
-                }
-                fresh.take_work();
-                fresh.write_recoded(u16::from_be_bytes([mix[0], mix[1]]), 300, &mut plain);
-                works = [works[0] + relay.take_work(), works[1] + fresh.take_work()];
-                assert!(mix == plain, "seed {seed}, frame {frame}");
+                let back = if is_odd(&mut rng) && rng.u8(..4) == 0 { rng.u64(..2_000) } else { 0 };
+                let number = newest.saturating_sub(back);
+                relay.hold_source(number, sent.symbol(number), frame);
+                sums.add(number, sent.symbol(number), room, &mut staging);
             }
-            if rng.bool() {
-                relay.drop_newest_equations(|_| true);
-                while held.pop_back_if(|it| it.2.is_some()).is_some() {}
+            if is_odd(&mut rng) {
+                sums.cancel_waiting(&mut staging);
+            }
+            sums.mix(&mut staging);
+            relay.retire_stamped_before(frame.saturating_sub(15));
+            while sums.oldest().is_some_and(|(stamp, is_full)| is_full || stamp + 15 <= frame) {
+                let (mut bytes, first) = (Vec::new(), begun.pop_front().unwrap());
+                if !relay.write_sum(&mut sums, room, &mut bytes) {
+                    assert!(bytes.is_empty() && !is_clean, "seed {seed}");
+                    continue;
+                }
+                let equation = Equation::parse(&bytes, 0).unwrap();
+                let mut sum = equation.payload().to_vec();
+                sum.resize(500, 0);
+                for (number, factor) in equation.terms() {
+                    field::add_multiple(&mut sum, factor, sent.symbol(number));
+                }
+                assert!(sum == [0; 500] && bytes.len() <= room, "seed {seed}, frame {frame}");
+                assert!(!is_clean || equation.terms().map(|it| it.0).eq(first..sent.window().end));
+                written += 1;
             }
         }
-        assert!(!is_steady || works[0].0 < works[1].0 * 2 / 3, "seed {seed}: {works:?}");
+        assert!(written > 350, "seed {seed}: {written}");
     }
 }
 

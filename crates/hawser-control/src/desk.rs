@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hawser_wire::Time;
+use hawser_wire::{Time, TimeDelta};
 
 use crate::note::{Age, Ended, Holding, Service, Verb};
-use crate::{Assignment, Cause, Claim, Date, Mode, Offer};
+use crate::{Assignment, Cause, Claim, Date, Grant, Mode, Offer};
+
+/// A message is waited out for its deadline and one part in so many more, which covers the clocks' drift.
+const SPARE_PARTS: u64 = 8;
 
 /// `H` names a host.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +17,8 @@ pub struct Desk<H> {
     route: Option<Route<H>>,
     /// Whether the host of that route has the crane.
     has_crane: bool,
+    /// The direct drive in which it hears its crane.
+    heard: Option<Grant>,
     /// Why the assignment or the route has last changed.
     cause: Cause,
     /// What its hosts are told, with the number of that.
@@ -21,6 +26,9 @@ pub struct Desk<H> {
     /// The last command that it has obeyed, and the host that has brought it.
     last: (Date, Option<H>),
     hosts: BTreeMap<H, Link>,
+    /// Each grant whose commands a crane may still deliver, and since when it has written none. The grant of an earlier
+    /// process is not known.
+    in_flight: BTreeMap<Option<Grant>, Option<Time>>,
 }
 
 /// The way to a desk's crane.
@@ -36,6 +44,17 @@ pub struct Route<H> {
     pub sends: bool,
 }
 
+/// A desk's own connection to its crane. It lasts as long as the grant lets the desk control, whatever becomes of the hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Drive {
+    /// The connection proves it.
+    pub grant: Grant,
+    /// The crane's number.
+    pub crane: u16,
+    /// Its command has succeeded, so the desk sends its commands.
+    pub sends: bool,
+}
+
 /// What it knows of one host's session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Link {
@@ -43,17 +62,40 @@ struct Link {
     /// The last claim that the host has had.
     seen: u64,
     refused: u64,
+    /// The ticket of the release that the host waits for.
+    release: Option<u64>,
     is_down: bool,
 }
 
 impl<H> Default for Desk<H> {
     fn default() -> Self {
-        let (holding, route, has_crane, cause, last, hosts) = Default::default();
-        Self { holding, route, has_crane, cause, told: (Holding::default(), None, 1), last, hosts }
+        let (holding, route, has_crane, heard, cause, last, hosts, in_flight) = Default::default();
+        let told = (Holding::default(), None, 1);
+        Self { holding, route, has_crane, heard, cause, told, last, hosts, in_flight }
     }
 }
 
 impl<H: Copy + Ord> Desk<H> {
+    /// One whose earlier process may have driven any crane until `now`.
+    pub fn restarted(now: Time) -> Self {
+        Self { in_flight: [(None, Some(now))].into(), ..Self::default() }
+    }
+
+    /// Call it after each event. No crane delivers a command after this `deadline`, so that ends a wait for its word.
+    pub fn pass_time(&mut self, now: Time, deadline: TimeDelta) {
+        let writing = self.writing();
+        self.in_flight.retain(|&grant, since| {
+            (writing.is_some() && grant == writing)
+                || now - *since.get_or_insert(now) < deadline + deadline / SPARE_PARTS
+        });
+    }
+
+    /// The grant under which it sends commands.
+    fn writing(&self) -> Option<Grant> {
+        let sends = self.drive().map(|it| it.sends).or(self.route.map(|it| it.sends))?;
+        self.assignment().filter(|_| sends).map(|it| it.grant)
+    }
+
     /// Its crane, whether a host gives it that just now or not.
     pub fn assignment(&self) -> Option<&Assignment> {
         self.holding.assignment.as_ref()
@@ -64,7 +106,20 @@ impl<H: Copy + Ord> Desk<H> {
         self.route
     }
 
-    /// Whether it hears a host that gives it its crane.
+    /// While it has one, its route only names the host that has the crane.
+    pub fn drive(&self) -> Option<Drive> {
+        let &Assignment { grant, crane, .. } =
+            self.assignment().filter(|it| it.drives_directly())?;
+        Some(Drive { grant, crane, sends: self.holding.is_confirmed })
+    }
+
+    /// Call it at each report of the link of its direct drive.
+    pub fn set_crane_heard(&mut self, is_heard: bool) {
+        self.heard = self.drive().filter(|_| is_heard).map(|it| it.grant);
+        self.publish();
+    }
+
+    /// Whether it hears a host that gives it its crane, or in a direct drive the crane itself.
     pub fn is_served(&self) -> bool {
         self.holding.is_served
     }
@@ -80,6 +135,7 @@ impl<H: Copy + Ord> Desk<H> {
         let known = std::mem::replace(&mut link.ticket, offer.ticket);
         link.seen = offer.seen;
         let terms = &offer.terms;
+        link.release = terms.command.filter(|it| it.0 == Verb::Release).map(|it| it.1);
         if let Some((verb, ticket)) = terms.command.filter(|it| known < it.1)
             && !self.obey(host, verb, offer.age.date(sent_at), terms.service.as_ref())
         {
@@ -94,8 +150,13 @@ impl<H: Copy + Ord> Desk<H> {
         for ended in terms.ended.iter().filter(counts) {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
                 self.give_up(ended.cause);
+                // If the crane has left its host's file, nobody may be left to ask it.
+                self.holding.leaving.take_if(|_| ended.cause == Cause::CraneGone);
             }
-            self.holding.leaving.take_if(|it| it.grant == ended.grant && ended.at_crane);
+            if ended.at_crane {
+                self.holding.leaving.take_if(|it| it.grant == ended.grant);
+                self.in_flight.remove(&Some(ended.grant));
+            }
         }
         let own = self.assignment().map(|it| it.grant);
         match terms.service.as_ref().filter(|it| Some(it.assignment.grant) == own) {
@@ -150,14 +211,10 @@ impl<H: Copy + Ord> Desk<H> {
     fn lose_route(&mut self, host: H) {
         if self.route.take_if(|it| it.host == host).is_some() {
             self.cause = Cause::HostGone;
-            self.give_up_unconfirmed();
-        }
-    }
-
-    /// Its command may have been reported as failed, so it must not act at another host.
-    fn give_up_unconfirmed(&mut self) {
-        if !self.holding.is_confirmed {
-            self.give_up(Cause::HostGone);
+            // Its command may have been reported as failed, so it must not act at another host.
+            if !self.holding.is_confirmed {
+                self.give_up(Cause::HostGone);
+            }
         }
     }
 
@@ -175,12 +232,10 @@ impl<H: Copy + Ord> Desk<H> {
         (self.route, self.cause) = (None, cause);
     }
 
-    /// Call it at each report of a host's link, which begins each session too.
+    /// Call it at each report of a host's link, which begins each session too. A grant that is not confirmed yet waits for
+    /// that host, since its command may have succeeded.
     pub fn set_link_down(&mut self, host: H, is_down: bool) {
         self.hosts.entry(host).or_default().is_down = is_down;
-        if is_down && self.route.is_some_and(|it| it.host == host) {
-            self.give_up_unconfirmed();
-        }
         self.publish();
     }
 
@@ -193,11 +248,20 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     fn publish(&mut self) {
+        self.in_flight.extend(self.writing().map(|it| (Some(it), None)));
         let host = self.route.map(|it| it.host);
-        self.holding.is_served = self.has_crane && host.is_some_and(|it| !self.hosts[&it].is_down);
+        self.holding.is_served = match self.drive() {
+            Some(drive) => self.heard == Some(drive.grant),
+            None => self.has_crane && host.is_some_and(|it| !self.hosts[&it].is_down),
+        };
         if (&self.told.0, self.told.1) != (&self.holding, host) {
             self.told = (self.holding.clone(), host, self.told.2 + 1);
         }
+    }
+
+    /// Something that goes with its claim has changed, so no host has the latest.
+    pub fn tell_again(&mut self) {
+        self.told.2 += 1;
     }
 
     /// The hosts that it hears, and that do not have its latest claim. With `all`, also those that have.
@@ -208,17 +272,21 @@ impl<H: Copy + Ord> Desk<H> {
             .map(|it| *it.0)
     }
 
-    /// What to tell a host now. The desk `has_epochs` if each of its send streams at that host has one for the route.
+    /// What to tell a host now. The desk `has_epochs` if each of its send streams has one for the route, or for the direct drive.
     pub fn claim(&self, now: Time, host: H, has_epochs: bool) -> Claim {
-        let Link { ticket, seen, refused, .. } = self.hosts.get(&host).copied().unwrap_or_default();
+        let Link { ticket, seen, refused, release, .. } =
+            self.hosts.get(&host).copied().unwrap_or_default();
+        // It obeys a release at once, but says so only when no crane can deliver anything more. The host goes on asking.
+        let unsettled =
+            release.filter(|_| self.assignment().is_none() && !self.in_flight.is_empty());
         let route = self.route.filter(|it| it.host == host);
         Claim {
             number: self.told.2,
-            seen: ticket,
+            seen: unsettled.map_or(ticket, |it| it - 1),
             wants_reply: seen != self.told.2,
             holding: self.holding.clone(),
             is_here: route.is_some(),
-            is_ready: route.is_some_and(|it| has_epochs || !it.sends),
+            is_ready: route.is_some_and(|it| has_epochs || !(it.sends || self.drive().is_some())),
             refused,
             age: Age::of(now, self.last.0),
         }

@@ -8,6 +8,9 @@
 //! | [`Desk`] | a desk | one grant at most, which it tells all its hosts in a [`Claim`] |
 //! | [`Host`] | a host | nothing that must last. It makes grants, and joins a desk to a crane while both have the same one |
 //!
+//! A desk drives through a host, or directly, as the end of its own connection to the crane. The rules are the same, but a
+//! direct grant is only an offer until its desk has connected, and then needs no host.
+//!
 //! All are only in memory, and only a command puts a grant into a crane or a desk. Either can drop it for good. So no disk,
 //! timer or partition gives control, and a host that was paused cannot bring back what has ended.
 //!
@@ -26,9 +29,9 @@ mod order;
 mod record;
 
 pub use date::{Arrival, Date, Given, STARTS_WITHIN};
-pub use desk::{Desk, Route};
-pub use hawser_wire::format::record::Grant;
-pub use host::{Assign, COMMAND_WITHIN, CommandId, Effect, Host, Listing, Refusal};
+pub use desk::{Desk, Drive, Route};
+pub use hawser_wire::format::record::{DriveTerms, Grant};
+pub use host::{Assign, COMMAND_WITHIN, CommandId, Direct, Effect, Host, Listing, Refusal};
 pub use note::{Assignment, Cause, Claim, Mode, NOTE_DEADLINE, Offer};
 pub use order::{KeptRelease, Order, OutOfOrder};
 pub use record::{NOBODY, Record, SessionStart};

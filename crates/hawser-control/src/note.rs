@@ -35,8 +35,17 @@ pub struct Assignment {
     pub run: u64,
     /// It can only change from control to watch.
     pub mode: Mode,
+    /// While it controls, the desk has its own connection to the crane.
+    pub is_direct: bool,
     /// The person whom the last command has named.
     pub operator: Option<String>,
+}
+
+impl Assignment {
+    /// Whether the desk's streams pass no host.
+    pub fn drives_directly(&self) -> bool {
+        self.is_direct && self.mode == Mode::Control
+    }
 }
 
 /// Why a desk's assignment has changed.
@@ -139,7 +148,7 @@ pub(crate) struct Ended {
 pub struct Claim {
     /// It rises with each change of the holding.
     pub(crate) number: u64,
-    /// The ticket of the last offer that has come.
+    /// The ticket of the last offer that has come. It stays before a release while a crane may still deliver a command.
     pub(crate) seen: u64,
     pub(crate) wants_reply: bool,
     pub(crate) holding: Holding,
@@ -157,7 +166,7 @@ pub struct Claim {
 pub(crate) struct Holding {
     pub assignment: Option<Assignment>,
     pub is_confirmed: bool,
-    /// It hears a host that gives it the crane.
+    /// It hears a host that gives it the crane, or in a direct drive the crane itself.
     pub is_served: bool,
     /// It has stopped driving with this, and has had no word that the crane knows.
     pub leaving: Option<Assignment>,

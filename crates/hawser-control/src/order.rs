@@ -12,6 +12,8 @@ use crate::Given;
 
 /// A reply is taken to have been under way for half its round trip, but no longer than this: the question may have been repeated.
 const LONGEST_RETURN: TimeDelta = TimeDelta::from_millis(50);
+/// A take asks so often for the age, while the answers leave it open which command came first.
+const MOST_QUESTIONS: u8 = 3;
 
 /// All that a console knows of the order of one crane's commands. A connection that replaces another
 /// goes on with it.
@@ -28,8 +30,8 @@ pub struct Order {
     release: KeptRelease,
     /// The crane's last known state, and a time after which no command was given that has led to it.
     state: Option<(SessionId, Time)>,
-    /// For a crane that tells no age: a time by which its last command came, as far as this console has seen.
-    changed_at: Time,
+    /// How often the last take may still ask for the age.
+    questions: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,6 +102,7 @@ impl Order {
     /// An admitted take starts.
     pub fn begin_take(&mut self, now: Time, given_at: Time) {
         self.take = Take { given_at, began_at: now };
+        self.questions = MOST_QUESTIONS;
     }
 
     /// The crane has obeyed the last take that has begun.
@@ -171,39 +174,26 @@ impl Order {
         })
     }
 
-    /// The crane has named its state. If it has booted, it obeyed its last command before it was `missing_since`.
-    pub fn hear(&mut self, now: Time, challenge: SessionId, missing_since: Option<Time>) {
-        if self.state.is_none_or(|(known, _)| known != challenge)
-            && self.state.replace((challenge, now)).is_some()
-        {
-            self.changed_at = missing_since.map_or(now, |it| it - LONGEST_RETURN);
+    /// The crane has named its state.
+    pub fn hear(&mut self, now: Time, challenge: SessionId) {
+        if self.state.is_none_or(|(known, _)| known != challenge) {
+            self.state = Some((challenge, now));
         }
     }
 
-    /// The same reply has answered a question for the age. A crane of an earlier version tells none.
-    pub fn hear_age(&mut self, now: Time, asked_at: Time, age: Option<TimeDelta>) {
+    /// The same reply has answered a question for the age.
+    pub fn hear_age(&mut self, now: Time, asked_at: Time, age: TimeDelta) {
         let written_at = now - ((now - asked_at) / 2).min(LONGEST_RETURN);
         if let Some((_, commanded_by)) = &mut self.state {
-            *commanded_by = age.map_or(self.changed_at, |age| written_at - age).min(*commanded_by);
+            *commanded_by = (written_at - age).min(*commanded_by);
         }
+        // A reply that was held up makes the last command seem later than it was.
+        let may_be_earlier = asked_at - age <= self.take.given_at;
+        self.questions = if may_be_earlier { self.questions.saturating_sub(1) } else { 0 };
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_booted_crane_that_tells_no_age_obeys_a_take_from_while_it_was_missing() {
-        let at = |millis| Time::default() + TimeDelta::from_millis(millis);
-        for (missing_since, is_allowed) in [(Some(500), true), (Some(1_100), false), (None, false)]
-        {
-            let mut order = Order::default();
-            order.begin_take(at(1_000), at(1_000));
-            order.hear(at(0), SessionId(1), None);
-            order.hear(at(1_200), SessionId(2), missing_since.map(at));
-            order.hear_age(at(1_220), at(1_200), None);
-            assert_eq!(order.allows(SessionId(2)), is_allowed);
-        }
+    /// Whether the take must fail in the state that has this challenge, since another question would not help.
+    pub fn forbids(&self, challenge: SessionId) -> bool {
+        self.questions == 0 && !self.allows(challenge)
     }
 }

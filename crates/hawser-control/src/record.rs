@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_wire::format::record::{Answer, Grant, Question, Request, Verb};
+use hawser_wire::format::record::{Answer, DriveTerms, Grant, Question, Request, Verb};
 use hawser_wire::{Console, Time};
 
 /// The origin of an epoch that has no crane or no desk. It never has a message of either.
@@ -15,24 +15,35 @@ pub struct Record {
     /// The driver and the watchers. One that has gone unnoticed stays, and gets nothing, since it no longer claims its grant.
     desks: BTreeMap<u16, Grant>,
     driver: Option<Driver>,
+    offer: Option<Offer>,
     /// The last command that has given control was not given after this.
     commanded: Option<Time>,
     /// The session's last question.
     asked: Option<Question>,
+    /// See [`Answer::changes`].
+    changes: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Driver {
     desk: u16,
     granted_by: Console,
-    /// A take has begun the session, and its host has not yet said whether the driver stays.
-    is_in_doubt: bool,
+    /// See [`Answer::direct`].
+    direct: Option<u32>,
+}
+
+/// A desk that drives directly if it connects in time. Each later command for the crane, and each new session, voids it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Offer {
+    driver: Driver,
+    terms: DriveTerms,
+    commanded: Time,
 }
 
 /// How a host has come to have the crane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SessionStart {
-    /// It had it before, or has got it by a takeover or a drain.
+    /// It had it before, or has got it by a takeover, a drain or a take that keeps the driver.
     Continued,
     /// A command has taken it from another host.
     Taken,
@@ -43,29 +54,72 @@ pub enum SessionStart {
 impl Record {
     /// `run` must differ from that of the crane's earlier records.
     pub fn new(run: u64) -> Self {
-        Self { run, desks: BTreeMap::new(), driver: None, commanded: None, asked: None }
+        let (desks, driver, offer, commanded, asked, changes) = Default::default();
+        Self { run, desks, driver, offer, commanded, asked, changes }
     }
 
-    /// Call it before the first frame of each session.
+    /// Call it before the first frame of each session, and as `Afresh` when the crane ceases to obey any host.
     pub fn begin_session(&mut self, start: SessionStart) {
-        self.asked = None;
-        self.driver.take_if(|it| it.is_in_doubt || start == SessionStart::Afresh);
-        self.driver.iter_mut().for_each(|it| it.is_in_doubt = start == SessionStart::Taken);
+        (self.asked, self.offer, self.changes) = Default::default();
+        self.driver.take_if(|_| start != SessionStart::Continued);
     }
 
     /// Ends a drive that was granted by a console which is no longer listed. Returns whether it has.
     pub fn keep_grants_of(&mut self, is_listed: impl Fn(Console) -> bool) -> bool {
-        self.driver.take_if(|it| !is_listed(it.granted_by)).is_some()
+        self.end_drive_if(|it| !is_listed(it.granted_by))
     }
 
-    /// Whether the crane may deliver the messages of an epoch with this origin.
+    /// The crane cannot keep its connection to a desk.
+    pub fn end_direct_drive(&mut self) {
+        self.end_drive_if(|it| it.direct.is_some());
+    }
+
+    /// Makes it tell its host its answer again.
+    pub fn note_change(&mut self) {
+        self.changes = self.changes.saturating_add(1);
+    }
+
+    fn end_drive_if(&mut self, ends: impl Fn(&Driver) -> bool) -> bool {
+        self.offer.take_if(|it| ends(&it.driver));
+        let has_ended = self.driver.take_if(|it| ends(it)).is_some();
+        self.changes = self.changes.saturating_add(has_ended.into());
+        has_ended
+    }
+
+    /// Whether the crane may deliver the messages of an epoch with this origin that comes from its host.
     pub fn allows(&self, origin: u16) -> bool {
-        origin == NOBODY || self.driver().is_some_and(|it| it.0 == origin)
+        origin == NOBODY || self.driver.is_some_and(|it| it.desk == origin && it.direct.is_none())
     }
 
-    /// The desk that it obeys.
+    /// The desk that it obeys, by either route.
     pub fn driver(&self) -> Option<(u16, Grant)> {
-        self.driver.filter(|it| !it.is_in_doubt).map(|it| (it.desk, self.desks[&it.desk]))
+        self.driver.map(|it| (it.desk, self.desks[&it.desk]))
+    }
+
+    /// The only desk whose own connection may bring commands.
+    pub fn direct_driver(&self) -> Option<(u16, Grant)> {
+        self.driver().filter(|_| self.driver.is_some_and(|it| it.direct.is_some()))
+    }
+
+    /// The desk that may connect.
+    pub fn offered(&self, now: Time) -> Option<((u16, Grant), DriveTerms)> {
+        let Offer { driver, terms, .. } = self.offer.filter(|it| now < it.terms.until)?;
+        Some(((driver.desk, self.desks[&driver.desk]), terms))
+    }
+
+    /// A desk has proved this grant. Returns whether that makes it the driver, which it does once at most.
+    pub fn commit(&mut self, now: Time, grant: Grant) -> bool {
+        let is_offered = self.offered(now).is_some_and(|it| it.0.1 == grant);
+        if let Some(Offer { driver, commanded, .. }) = self.offer.take_if(|_| is_offered) {
+            (self.driver, self.commanded) = (Some(driver), self.commanded.max(Some(commanded)));
+            self.note_change();
+        }
+        is_offered
+    }
+
+    /// Whether its driver has changed since the last question, so that its host may not know.
+    pub fn has_news(&self) -> bool {
+        self.changes > 0 && self.asked.is_some()
     }
 
     /// That of a desk which drives or watches.
@@ -74,18 +128,18 @@ impl Record {
     }
 
     /// Carries out a question of the session's host, unless it has had that or a later one. Returns whether it does.
+    /// The time in its terms must be by the crane's clock, and no later than the host has meant.
     pub fn handle_question(&mut self, now: Time, console: Console, question: &Question) -> bool {
         if self.asked.as_ref().is_some_and(|it| it.number >= question.number) {
             return false;
         }
-        self.driver.take_if(|it| it.is_in_doubt && !question.keeps_driver);
-        self.driver.iter_mut().for_each(|it| it.is_in_doubt = false);
-        question.requests.iter().for_each(|it| self.carry_out(now, console, it));
-        self.asked = Some(question.clone());
+        let requests = question.requests.iter();
+        requests.for_each(|it| self.carry_out(now, console, it, question.terms));
+        (self.asked, self.changes) = (Some(question.clone()), 0);
         true
     }
 
-    /// There is none before the session's first question.
+    /// There is none before the session's first question. The caller adds the crane's key.
     pub fn answer(&self, now: Time) -> Option<Answer> {
         let Question { number, requests, .. } = self.asked.as_ref()?;
         Some(Answer {
@@ -93,13 +147,22 @@ impl Record {
             run: self.run,
             listed: requests.iter().rfold(0, |bits, it| bits << 1 | u8::from(self.lists(it))),
             driver: self.driver(),
+            direct: self.driver.and_then(|it| it.direct),
             age: self.commanded.map(|it| now - it),
+            changes: self.changes,
+            key: None,
         })
     }
 
-    fn carry_out(&mut self, now: Time, console: Console, request: &Request) {
+    fn carry_out(
+        &mut self,
+        now: Time,
+        console: Console,
+        request: &Request,
+        terms: Option<DriveTerms>,
+    ) {
         let &Request { verb, desk, grant, age } = request;
-        if matches!(verb, Verb::Watch | Verb::Control) {
+        if matches!(verb, Verb::Watch | Verb::Control | Verb::Offer) {
             self.desks.insert(desk, grant);
         } else if verb == Verb::Restore {
             self.desks.entry(desk).or_insert(grant);
@@ -107,12 +170,19 @@ impl Record {
         } else if !self.lists(request) {
             return;
         }
-        let drives = self.driver.is_some_and(|it| it.desk == desk);
-        if verb == Verb::Control || (verb == Verb::Repeat && drives) {
-            self.driver = Some(Driver { desk, granted_by: console, is_in_doubt: false });
-            self.commanded = self.commanded.max(Some(now - age));
-        } else if drives && verb != Verb::Check {
-            self.driver = None;
+        let own = self.driver.filter(|it| it.desk == desk);
+        let commands = matches!(verb, Verb::Control | Verb::Offer);
+        let repeats = verb == Verb::Repeat && own.is_some();
+        let ends_own = !matches!(verb, Verb::Check | Verb::Repeat);
+        self.offer.take_if(|it| commands || repeats || (ends_own && it.driver.desk == desk));
+        self.driver.take_if(|it| ends_own && it.desk == desk);
+        let direct = own.filter(|_| repeats).and_then(|it| it.direct);
+        let (driver, commanded) = (Driver { desk, granted_by: console, direct }, now - age);
+        if verb == Verb::Offer {
+            let driver = |it: DriveTerms| Driver { direct: Some(it.version), ..driver };
+            self.offer = terms.map(|terms| Offer { driver: driver(terms), terms, commanded });
+        } else if commands || repeats {
+            (self.driver, self.commanded) = (Some(driver), self.commanded.max(Some(commanded)));
         }
         if verb == Verb::End {
             self.desks.remove(&desk);

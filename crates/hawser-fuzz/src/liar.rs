@@ -107,8 +107,8 @@ impl World {
             }
             _ => {
                 let recent = self.ends[side].record.iter().rev().skip(tape.len(200));
-                let packets = recent.filter(|it| it.path == path).filter_map(receipts::skipped);
-                let body = packets.take(1 + tape.below(6)).flatten().take(450).collect();
+                let body = recent.filter(|it| it.path == path).find_map(receipts::skipped);
+                let body = body.unwrap_or_default();
                 (forge::SKIPPED, tape.corrupt(body))
             }
         };

@@ -49,13 +49,13 @@ pub fn receipt(tape: &mut Tape<'_>, [a, b, stream, c, d]: [u8; 5], next: u64) ->
     [&[a, b][..], &forge::fields(tape, &fields), bitmap].concat()
 }
 
-/// One packet's part of a Skipped record, if it is a source or a repair.
+/// The body of a Skipped record, if it is a source or a repair.
 pub fn skipped(payload: &HopPayload) -> Option<Vec<u8>> {
     let (content, body) = (payload.data()?.content, &payload.body);
-    let cut = match payload.kind {
-        SOURCE => 5,
-        _ => content.len() - Equation::parse(content, FIRST).ok()?.payload().len() + 1,
+    let (head, flag) = match payload.kind {
+        SOURCE => (4, 0),
+        _ => (content.len() - Equation::parse(content, FIRST).ok()?.payload().len(), 1 << 15),
     };
-    let packet = [&body[..5], content.get(..cut)?, &body[body.len() - 8..]].concat();
-    Some([&[payload.kind, packet.len() as u8][..], &packet].concat())
+    let size = (content.len() as u16 | flag).to_be_bytes();
+    Some([&body[..5], content.get(..head)?, &size, &body[body.len() - 8..][..3]].concat())
 }

@@ -164,7 +164,13 @@ impl World {
                     self.now += TimeDelta::from_micros(300);
                 }
             }
-            6..11 => {
+            10 => {
+                let first = (self.clients[client].next as u32).wrapping_add(tape.byte().into());
+                let entry = [&[tape.byte()], &head(0)[..3], &first.to_be_bytes()];
+                let body = tape.corrupt(entry.concat());
+                self.say(1 - client, forge::TRUNK_RECEIPT, body, TimeDelta::ZERO);
+            }
+            6..10 => {
                 let next = self.clients[client].next;
                 let receipt = receipts::receipt(tape, head(next.wrapping_sub(1)), next);
                 self.say(1 - client, forge::HOP_RECEIPT, receipt, TimeDelta::ZERO);
@@ -190,7 +196,7 @@ impl World {
             self.say(0, forge::CONTROL, vec![7], TimeDelta::ZERO);
             self.end_turn();
         }
-        self.relay.note_busy_time(self.now, tape.pause());
+        self.relay.note_busy_time(self.now, tape.pause(), || self.now - Time::default());
     }
 
     fn start(&mut self, tape: &mut Tape<'_>, client: usize) {

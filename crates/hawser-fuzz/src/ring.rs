@@ -18,7 +18,8 @@ const SLOTS: usize = 100;
 /// Until the memory is spoilt, the reader gets exactly what was written. After that neither side panics, loops or
 /// leaves its bounds.
 pub fn ring(input: &[u8]) {
-    let (memory, file) = StreamMemory::create(Direction::Send, TimeDelta::ZERO).unwrap();
+    let (memory, file) =
+        StreamMemory::create(Direction::Send, TimeDelta::ZERO, hawser_proto::Rate(0)).unwrap();
     let (bell, bell_file) = Bell::create().unwrap();
     let (ring, files) = (memory.inbound(), [file, bell_file].map(File::from));
     let (mut writer, mut reader) = (Writer::new(ring.clone()), Reader::new(ring));

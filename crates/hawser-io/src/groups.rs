@@ -91,7 +91,7 @@ pub(crate) fn bind_on_every_link(
     socket: &socket2::Socket,
     mut group: SocketAddrV6,
 ) -> io::Result<()> {
-    group.set_scope_id(crate::udp_sockets::LOOPBACK_INDEX);
+    group.set_scope_id(crate::host_sockets::LOOPBACK_INDEX);
     if group.port() == 0 {
         group.set_port(UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?.local_addr()?.port());
     }

@@ -41,11 +41,14 @@ impl Netlink {
         Body(body): &Body<Vec<u8>>,
         mut visit: impl FnMut(Body<&[u8]>),
     ) -> io::Result<()> {
-        let mut request = ((MESSAGE_HEADER + body.len()) as u32).to_ne_bytes().to_vec();
-        request.extend([kind, (libc::NLM_F_REQUEST | flags) as u16].map(u16::to_ne_bytes).concat());
-        request.resize(MESSAGE_HEADER, 0);
-        request.extend(body);
-        self.socket.send(&request)?;
+        // A gateway asks before each send, so the request is made in the buffer for the answer.
+        let request = &mut self.buffer[..MESSAGE_HEADER + body.len()];
+        let (len, flags_asked) = (request.len() as u32, (libc::NLM_F_REQUEST | flags) as u16);
+        request[..4].copy_from_slice(&len.to_ne_bytes());
+        request[4..8].copy_from_slice([kind, flags_asked].map(u16::to_ne_bytes).as_flattened());
+        request[8..MESSAGE_HEADER].fill(0);
+        request[MESSAGE_HEADER..].copy_from_slice(body);
+        self.socket.send(request)?;
 
         // The kernel writes each part of the answer during the call before, so no read has to wait.
         loop {

@@ -4,8 +4,8 @@ use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::OnceLock;
 
+use crate::host_sockets::{HostSocket, INET_DIAG_SKMEMINFO, find};
 use crate::netlink::{Body, u32_at};
-use crate::udp_sockets::{HostSocket, INET_DIAG_SKMEMINFO, find};
 use crate::{Outgoing, Socket};
 
 /// The size of `inet_diag_msg`.

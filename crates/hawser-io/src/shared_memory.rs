@@ -5,6 +5,7 @@
 
 use std::arch::asm;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, compiler_fence};
@@ -179,6 +180,13 @@ impl SharedMemory {
                 }
             }
         }
+    }
+
+    /// The addresses of `len` bytes from `offset` on.
+    #[inline]
+    pub fn addresses(&self, offset: usize, len: usize) -> Range<usize> {
+        let start = self.place(offset, len).addr();
+        start..start + len
     }
 
     #[inline]

@@ -1,10 +1,11 @@
 //! TUN and TAP devices, through which the host's own network stack gives and takes packets. See the
 //! kernel's `Documentation/networking/tuntap.rst`.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::{Mutex, OnceLock};
@@ -132,6 +133,19 @@ impl Link {
         self.change(libc::RTM_NEWADDR, libc::NLM_F_CREATE | libc::NLM_F_REPLACE, &request)
     }
 
+    /// Lets its IPv4 packets come from and go to this host's loopback addresses, as `route_localnet` does.
+    pub fn allow_loopback(&mut self) -> io::Result<()> {
+        const IFLA_INET_CONF: u16 = 1;
+        const ROUTE_LOCALNET: u16 = 26;
+        let nest = |value: Vec<u8>, attribute| {
+            let mut outer = Body(Vec::new());
+            outer.push(attribute, &value);
+            outer.0
+        };
+        let attributes = [ROUTE_LOCALNET, IFLA_INET_CONF, libc::AF_INET as u16];
+        self.set(libc::IFLA_AF_SPEC, &attributes.into_iter().fold(1u32.to_ne_bytes().into(), nest))
+    }
+
     /// Routes a network through it, for packets from `source` unless their program chooses another address.
     ///
     /// It fails if it has that route already. If another interface has a route for just that network, it fails too,
@@ -187,6 +201,37 @@ impl Link {
     fn change(&mut self, kind: u16, flags: libc::c_int, request: &Body<Vec<u8>>) -> io::Result<()> {
         self.netlink.ask(kind, flags | libc::NLM_F_ACK, request, |_| ())
     }
+}
+
+/// Drops the packets that this host holds while it asks for the MAC address of the next hop to one of these machines. It
+/// waits for the kernel's lock on devices only if there is such a hop.
+pub fn drop_unresolved(machines: impl Iterator<Item = Ipv4Addr>) -> io::Result<()> {
+    let hops = LazyCell::new(|| BTreeSet::from_iter(machines.map(next_hop)));
+    for line in String::from_utf8_lossy(&fs::read("/proc/thread-self/net/arp")?).lines() {
+        if let [address, _, "0x0", _, _, device] = Vec::from_iter(line.split_whitespace())[..]
+            && let Some(address) = address.parse().ok().filter(|it| hops.contains(it))
+        {
+            let mut link = Link::named(device)?;
+            // `ndmsg`: the family, the index, and a state that does not matter.
+            let family = [libc::AF_INET as u8, 0, 0, 0];
+            let mut request = Body([family, link.index.to_ne_bytes(), [0; 4]].concat());
+            request.push_address(libc::NDA_DST, address);
+            link.change(libc::RTM_DELNEIGH, 0, &request)?;
+        }
+    }
+    Ok(())
+}
+
+/// The router that leads to a machine, or else that machine.
+fn next_hop(machine: Ipv4Addr) -> IpAddr {
+    // `rtmsg`: the family, and the length of the destination.
+    let (mut request, mut router) = (Body(vec![libc::AF_INET as u8, 32]), None);
+    request.0.resize(FIXED_PART, 0);
+    request.push_address(libc::RTA_DST, machine.into());
+    let read = |it: Body<&[u8]>| router = it.address(libc::RTA_GATEWAY);
+    // It fails if there is no route.
+    Netlink::open().and_then(|mut it| it.ask(libc::RTM_GETROUTE, 0, &request, read)).ok();
+    router.unwrap_or(machine.into())
 }
 
 /// How many of the host's outgoing packets a device has dropped. Unlike a netlink request, this waits for no lock.

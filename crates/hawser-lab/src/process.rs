@@ -17,13 +17,14 @@ use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 
 use crate::json_lines;
+use crate::lab::Settings;
 use hawser_sim::time::Nanos;
 
-/// Returns a command that runs `program`, which is `hawser`, and is killed when the calling thread
-/// ends.
-fn guarded(program: &Path, clock_ahead_s: Option<u64>) -> Command {
-    let mut command = Command::new(program);
-    command.args(["lab", "guard", "--parent", &process::id().to_string()]);
+/// Returns a command that runs `program` through `lab`, which is the whole `hawser`. It is killed
+/// when the calling thread ends.
+fn guarded(lab: &Path, program: &Path, clock_ahead_s: Option<u64>) -> Command {
+    let mut command = Command::new(lab);
+    command.args(["lab", "guard", "--parent", &process::id().to_string()]).arg(program);
     command.args(clock_ahead_s.map(|seconds| format!("--clock-ahead-s={seconds}")));
     // In its own process group, it does not get the terminal's Ctrl-C and shut down by itself.
     command.arg("--").process_group(0).stdout(Stdio::piped());
@@ -44,7 +45,7 @@ pub struct Process {
 impl Process {
     /// Prepares `hawser SERVICE CONFIG`. The file is only ever in memory, so none is left behind.
     pub fn service(
-        program: &Path,
+        settings: &Settings,
         name: String,
         service: &[&OsStr],
         config: &str,
@@ -52,7 +53,7 @@ impl Process {
     ) -> Result<Self> {
         let mut file = File::from(memfd_create("config", MFdFlags::MFD_CLOEXEC)?);
         file.write_all(config.as_bytes())?;
-        let mut command = guarded(program, clock_ahead_s);
+        let mut command = guarded(&settings.program, settings.services(), clock_ahead_s);
         command.args(service).arg("/dev/stdin").stdin(file);
         // Such a file has no directory beside it, and one that is inherited would be shared with other labs.
         // With that ending, it is made only if there is something to save.
@@ -68,7 +69,7 @@ impl Process {
 
     /// Prepares `hawser ARGUMENTS`, likewise.
     pub fn assistant(program: &Path, name: &str, arguments: [&str; 2]) -> Self {
-        let mut command = guarded(program, None);
+        let mut command = guarded(program, program, None);
         command.args(arguments).stdin(Stdio::piped());
         Self { name: name.into(), command, child: None, earlier: Reading::default(), state: None }
     }
@@ -135,7 +136,8 @@ impl Process {
         Reading { cpu: self.earlier.cpu + life.cpu, peak_kib, ..life }
     }
 
-    fn pid(&self) -> Option<Pid> {
+    /// Its id, while it is alive.
+    pub fn pid(&self) -> Option<Pid> {
         self.child.as_ref().map(|child| Pid::from_raw(child.id().cast_signed()))
     }
 }

@@ -1,16 +1,17 @@
 //! What a thread does when it has more work than time, at an end or a relay.
 //!
-//! Its streams stand in one order, and it carries those in front of a *line*. One number decides the rest: how long
-//! its input waits.
+//! Its streams stand in one order, and it carries those in front of a *line*. Every wait is a share of its *slack*: the
+//! time that its input can spare.
 //!
-//! 1. A stream's input may wait the longer, the nearer its *place* is to the front. What has waited longer is shed. So
-//!    a queue grows only until the last streams have made room, and a line that is too far back harms only those.
-//! 2. A thread that stays behind runs up a *debt*, the faster the more it sheds. When that is full, the line moves
-//!    forward by the share that it sheds.
-//! 3. While it keeps up, the line moves back by what fits into its spare time.
-//! 4. A stall *excuses* a wait of twice its length. The excuse fades, so only a queue that does not drain outlasts it.
+//! 1. The first stream's input may wait for all of the slack, and the last one's for half. What has waited longer is shed.
+//! 2. While a queue stands, the thread measures which share of its load it gets done. If that stays under one, the line
+//!    moves forward to that share. To catch up once ends the measurement.
+//! 3. The line moves back only by what fits into the spare time that it has measured.
 //!
-//! `journal/decisions/one-line.md` has the measurements.
+//! Both go by the share of a core that the thread usually gets. What a stall or a slow spell takes beyond that is neither
+//! work nor room: it is mostly over before a pause could have its effect.
+//!
+//! `journal/decisions/measured-room.md` has the measurements.
 
 use std::ops::RangeInclusive;
 
@@ -20,45 +21,51 @@ use hawser_wire::{Time, TimeDelta};
 const WINDOW: TimeDelta = TimeDelta::from_millis(25);
 /// The time over which the busy share is averaged.
 const MEMORY: TimeDelta = TimeDelta::from_millis(100);
-/// A thread has caught up once its input waits no longer than this. In longer turns a sender's paths, which send one
-/// burst in each, would fall behind.
-pub const CAUGHT_UP: TimeDelta = TimeDelta::from_millis(8);
-/// Beyond this, a turn or a wait of a thread that keeps up is taken for a stall.
+/// The share of a core that it usually gets is that of so much time in which it wanted to run. A hypervisor's slow
+/// spells last for up to about half of that.
+const CORE_MEMORY: TimeDelta = TimeDelta::from_secs(1);
+/// Over a few windows, the thread's share falls short of the usual one by chance, by about this part of what others take.
+const UNEVEN: f64 = 0.25;
+/// It often waits for its core if others usually take this share.
+const SHARED_FROM: f64 = 0.2;
+/// The share of the slack that a thread which keeps up may use. In longer turns a sender's paths, which send one burst in
+/// each, would fall behind.
+const USUAL_WAIT: f64 = 0.16;
+/// A longer time between two readings of the clock is a stall.
 const LONGEST_WORK: TimeDelta = TimeDelta::from_millis(16);
-/// The *horizon* is the wait at which a thread sheds nearly everything. Marks that wait for longer than this come too
-/// late to report the losses in time. Small sockets bring it nearer.
-pub const LONGEST_HORIZON: TimeDelta = TimeDelta::from_millis(50);
-/// The nearest horizon.
-pub const SHORTEST_HORIZON: TimeDelta = TimeDelta::from_millis(20);
-/// The places in this share of the running load may outlast a near horizon, so that some streams stay whole.
+/// The slack that it goes by. With less, usual turns would be too long. With more, marks would wait too long to report
+/// the losses in time.
+const SLACKS: RangeInclusive<TimeDelta> = TimeDelta::from_millis(20)..=TimeDelta::from_millis(50);
+/// The places in this share of the running load may outlast a small socket, so that some streams stay whole.
 pub const FRONT: f64 = 1.0 / 3.0;
-/// A stall excuses so many times its length, and that falls to a third in this time.
-const EXCUSE: u64 = 2;
+/// Nothing is shed for its place that has waited for under twice the last stall. That falls to a third in this time.
 const EXCUSE_FADES_IN: TimeDelta = TimeDelta::from_millis(400);
-/// A longer standing wait is an excess whatever the deadlines. To number a queue of a second takes a full thread too long.
+/// A longer queue counts whatever the deadlines. To number a queue of a second takes a full thread too long.
 const LONGEST_QUEUE: TimeDelta = TimeDelta::from_millis(250);
-/// The debt at which the line is drawn. A core that is slow for a moment must not reach it. Half of it moves the line further.
-const PATIENCE: TimeDelta = TimeDelta::from_millis(150);
-/// For each second, the debt grows by the first figure in a queue that sheds nothing, and falls by the second without one.
-const LEAST_DEBT: f64 = 0.2;
-const REPAYMENT: f64 = 0.3;
-/// What a step forward takes of the running load, as a part of the excess: the first step, and the later ones. A stream
-/// that is shed costs more than one that is paused.
-const GAINS: [f64; 2] = [0.7, 0.5];
-const STEPS: RangeInclusive<f64> = 0.1..=0.6;
-/// The line moves back until the thread is expected to be this busy. Fixed costs can hide its room, so it always creeps on.
+/// The line moves forward when the work that is left undone reaches the first multiple of the slack, or a queue has stood
+/// for the second. Half of that moves it further.
+const PATIENCE: [f64; 2] = [1.5, 6.0];
+/// A queue that sheds nothing counts in full from this share of the slack. The slower paths are of no use by then.
+const HARMFUL_WAIT: f64 = 0.65;
+/// A queue *drains* if the thread gets so many times its load done.
+const DRAINING: f64 = 1.05;
+/// What a packet that is shed costs, beside one that is taken in, and the same for a message that is only numbered.
+const SHED_COST: f64 = 0.5;
+const NUMBERED_COST: f64 = 0.1;
+/// The line moves to where the thread is expected to be this busy. The second figure is for a long measurement of its room.
 const TARGET: f64 = 0.92;
-const GROWTH: RangeInclusive<f64> = 1.002..=MOST_GROWTH;
-/// A thread that moves its line back by this factor is too idle to know its room.
-pub const MOST_GROWTH: f64 = 4.0;
+const SURE_TARGET: f64 = 0.96;
+/// The factors by which one step may change the load. A thread that is nearly idle has room for a large stream.
+const STEPS: RangeInclusive<f64> = 0.25..=64.0;
 /// A move takes a round trip to have its effect. The room is then measured for as long again.
 const TAKES: TimeDelta = TimeDelta::from_millis(50);
+/// Frames and a shared core make so short a measurement uneven. So a step by less than this needs the longer one.
+const SMALL_STEP: f64 = 1.2;
+const SURE_AFTER: TimeDelta = TimeDelta::from_millis(300);
 /// A burst can overflow the socket of a thread that has time to spare. So an overflow counts only from this busy share.
 const OVERFLOW_FROM: f64 = 0.95;
 /// With more junk than this for each honest input, the thread is being flooded.
 const FLOOD_SHARE: f64 = 0.25;
-/// So it may be if strangers take this share of its time. With less, a thread that is behind is full of its own work.
-const FLOOD_TIME: f64 = 1.0 - TARGET;
 
 /// One thread's judge of its own load.
 #[derive(Default)]
@@ -67,10 +74,12 @@ pub struct Line {
     pub load: Load,
     /// Those of the present window.
     pub inputs: Inputs,
-    /// The busy share that it moves back to, if that is not the usual one.
-    pub target: Option<f64>,
-    /// Every stream can spare this long.
-    pub harmless_wait: TimeDelta,
+    /// What all of its input can spare, and for how long its sockets hold that.
+    pub slack: Option<TimeDelta>,
+    /// See [`slack`](Self::slack).
+    pub socket_time: Option<TimeDelta>,
+    /// Some stream is behind it.
+    pub is_drawn: bool,
     window: Window,
     /// The longest wait of this turn's input, if it has had any.
     turn_wait: Option<TimeDelta>,
@@ -80,18 +89,14 @@ pub struct Line {
     stall: TimeDelta,
     /// The longest in this turn, or just before it.
     turn_stall: TimeDelta,
-    /// The same as `stall`, as the last window ended.
-    last_stall: TimeDelta,
-    debt: TimeDelta,
-    /// The share of the running load that it has lately shed. It is over one if even that was not enough.
-    excess: f64,
-    horizon: Option<TimeDelta>,
-    /// Some stream is behind it.
-    is_drawn: bool,
-    /// From when its last step forward has its effect.
-    relieved_at: Time,
-    /// From when the thread has kept up with the line where it is, and how long it has worked since.
-    trial: (Time, TimeDelta),
+    /// From when its last step has its effect, or a long stall is over.
+    settled_at: Time,
+    /// Its processor time when the last window ended.
+    run_time: TimeDelta,
+    core: Core,
+    queue: Option<Queue>,
+    /// The short and the long measurement of its room.
+    rooms: [Room; 2],
 }
 
 /// How a thread is doing.
@@ -104,6 +109,8 @@ pub struct Load {
     pub wait: TimeDelta,
     /// The longest wait in any turn.
     pub peak: TimeDelta,
+    /// The same if the thread often waits for its core, and else zero. Its next turn may well be as late.
+    pub absence: TimeDelta,
     /// It has not caught up in a whole window.
     pub is_behind: bool,
     /// Its sockets overflow, and it has no time to spare.
@@ -132,9 +139,41 @@ struct Window {
     least_wait: Option<TimeDelta>,
     peak: TimeDelta,
     shed: f64,
-    /// The same as `busy`, without most of each stall.
-    worked: TimeDelta,
+    /// The processor time that it has had.
+    ran: TimeDelta,
+    /// The sum of its stalls.
+    stalled: TimeDelta,
+    /// What was left of the last one when it began.
+    earlier_stall: TimeDelta,
     has_rested: bool,
+}
+
+/// The windows for which a queue has stood.
+#[derive(Default)]
+struct Queue {
+    length: TimeDelta,
+    /// The time for floods, and the thread's processor time.
+    flooded: TimeDelta,
+    ran: TimeDelta,
+    /// Their length again. One in which nothing is lost counts only by how near it has come to that.
+    harm: TimeDelta,
+    /// For how long the input had come that the thread has got done, in seconds.
+    done: f64,
+}
+
+/// Some windows.
+#[derive(Default)]
+struct Room {
+    length: TimeDelta,
+    busy: TimeDelta,
+    ran: TimeDelta,
+}
+
+/// The share of a core that usually goes to others while the thread wants to run, and the time over which that is known.
+#[derive(Default)]
+struct Core {
+    taken: f64,
+    evidence: TimeDelta,
 }
 
 /// A turn that has ended.
@@ -152,8 +191,11 @@ impl Line {
     /// Call it with each reading of the clock.
     #[inline]
     pub fn note_clock(&mut self, now: Time) {
-        self.turn_stall = self.turn_stall.max(now - std::mem::replace(&mut self.read_at, now));
-        self.stall = self.stall.max(self.turn_stall);
+        let gap = now - std::mem::replace(&mut self.read_at, now);
+        if gap > self.turn_stall.min(LONGEST_WORK) {
+            (self.turn_stall, self.stall) = (self.turn_stall.max(gap), self.stall.max(gap));
+            self.window.stalled = self.window.stalled + gap * u64::from(gap > LONGEST_WORK);
+        }
     }
 
     /// Notes that an input had waited for so long when the thread got to it.
@@ -177,60 +219,57 @@ impl Line {
         self.stall
     }
 
-    /// Notes that streams have just been given up. It moves no further until that has had its effect, and `more` time has passed.
-    pub fn note_step(&mut self, now: Time, more: TimeDelta) {
-        (self.debt, self.relieved_at) = (TimeDelta::ZERO, now + TAKES + more);
-        self.trial = (self.relieved_at, TimeDelta::ZERO);
-    }
-
-    /// Says whether any stream is behind it.
-    pub fn set_drawn(&mut self, is_drawn: bool) {
-        self.is_drawn = is_drawn;
-    }
-
-    /// Whether any stream is behind it.
-    pub fn is_drawn(&self) -> bool {
-        self.is_drawn
+    /// Notes that streams have just been paused or resumed. It judges only the input that comes after that has had its effect.
+    pub fn note_step(&mut self, now: Time) {
+        (self.settled_at, self.queue, self.rooms) = (now + TAKES, None, Default::default());
     }
 
     /// After this wait, a running stream's input is shed. Its `place` is the share of the running load in front of it.
     pub fn longest_wait(&self, place: f64) -> TimeDelta {
-        let (least, span) = self.waits();
-        (least + span.scaled(1.0 - place)).max(LONGEST_HORIZON.scaled(1.0 - place / FRONT))
+        let front = self.usable_slack().scaled(1.0 - place / FRONT);
+        (self.last_wait() + self.span().scaled(1.0 - place)).max(front)
     }
 
     /// The last place whose input may have `waited` so long.
     pub fn last_place(&self, waited: TimeDelta) -> f64 {
-        let (least, span) = self.waits();
-        (1.0 - share(waited - least, span)).max(FRONT * (1.0 - share(waited, LONGEST_HORIZON)))
+        let front = FRONT * (1.0 - share(waited, self.usable_slack()));
+        (1.0 - share(waited - self.last_wait(), self.span())).max(front)
     }
 
-    /// The longest wait of the last place, and how much longer that of the first is.
-    fn waits(&self) -> (TimeDelta, TimeDelta) {
-        let (horizon, grace) = (self.horizon(), self.horizon() / 2);
-        let least = grace - (grace - CAUGHT_UP).scaled(share(self.debt, self.patience()));
-        let least = least.max(self.stall * EXCUSE).max(self.harmless_wait);
-        (least, (horizon - least).max(grace))
+    /// The slack, within the limits of what a thread can use.
+    pub fn usable_slack(&self) -> TimeDelta {
+        self.slack.unwrap_or(*SLACKS.end()).clamp(*SLACKS.start(), *SLACKS.end())
     }
 
-    /// Says how long input can wait, as before a socket overflows.
-    pub fn set_horizon(&mut self, horizon: TimeDelta) {
-        self.horizon = Some(horizon.clamp(SHORTEST_HORIZON, LONGEST_HORIZON));
+    /// The thread has caught up once its input waits no longer than this.
+    pub fn usual_wait(&self) -> TimeDelta {
+        self.usable_slack().scaled(USUAL_WAIT)
     }
 
-    fn horizon(&self) -> TimeDelta {
-        self.horizon.unwrap_or(LONGEST_HORIZON)
+    /// The longest wait of the last place.
+    fn last_wait(&self) -> TimeDelta {
+        self.span().max(self.stall * 2).max(self.harmless_wait())
     }
 
-    fn patience(&self) -> TimeDelta {
-        if self.is_drawn { PATIENCE / 2 } else { PATIENCE }
+    /// How much longer the first place may wait.
+    fn span(&self) -> TimeDelta {
+        let slack = self.usable_slack();
+        self.socket_time.unwrap_or(slack).clamp(*SLACKS.start(), slack) / 2
+    }
+
+    fn harmless_wait(&self) -> TimeDelta {
+        self.slack.unwrap_or_default() - *SLACKS.end() * 2
     }
 
     /// If the turn has ended a window, returns the factor by which the load in front of the line is to change.
-    pub fn end_turn(&mut self, Worked { until: now, busy, may_rest }: Worked) -> Option<f64> {
+    /// Only then does it ask for the thread's processor time.
+    pub fn end_turn(
+        &mut self,
+        Worked { until: now, busy, may_rest }: Worked,
+        run_time: impl FnOnce() -> TimeDelta,
+    ) -> Option<f64> {
         let (window, wait) = (&mut self.window, self.turn_wait.take());
         window.busy = window.busy + busy;
-        window.worked = window.worked + busy.min(LONGEST_WORK);
         // A turn that is as long as a window must not be hidden by the short ones before it.
         if busy >= WINDOW && wait.is_some() {
             (window.least_wait, window.has_rested) = (None, false);
@@ -243,85 +282,134 @@ impl Line {
         if may_rest {
             self.stall = turn_stall;
         }
-        (now - window.began >= WINDOW).then(|| self.end_window(now))
+        (now - window.began >= WINDOW).then(|| self.end_window(now, run_time()))
     }
 
-    fn end_window(&mut self, now: Time) -> f64 {
+    fn end_window(&mut self, now: Time, run_time: TimeDelta) -> f64 {
+        self.window.ran = run_time - std::mem::replace(&mut self.run_time, run_time);
         let window =
             std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
-        let Inputs { honest, junk, flooded_for, overflowed } = std::mem::take(&mut self.inputs);
+        let (inputs, last) = (std::mem::take(&mut self.inputs), self.load);
         let (length, wait) = (now - window.began, window.least_wait.unwrap_or_default());
         let busy = share(window.busy, length);
-        // The first window of a queue may be only a stall.
-        let counted = length.min(if self.load.is_behind { MEMORY } else { WINDOW });
-        let overflows = overflowed > 0 && busy >= OVERFLOW_FROM;
+        let overflows = inputs.overflowed > 0 && busy >= OVERFLOW_FROM;
+        // A queue that it has shed leaves the next turn a short wait, but it has not caught up.
+        let loses = overflows || (window.shed > 0.0 && busy >= OVERFLOW_FROM);
+        let has_junk = inputs.junk as f64 > FLOOD_SHARE * inputs.honest as f64;
         self.load = Load {
-            busy: self.load.busy + share(length, MEMORY).min(1.0) * (busy - self.load.busy),
+            busy: last.busy + share(length, MEMORY).min(1.0) * (busy - last.busy),
             wait,
             peak: window.peak,
-            is_behind: overflows || (wait > CAUGHT_UP && !window.has_rested),
+            absence: window.peak * u64::from(self.core.taken >= SHARED_FROM),
+            is_behind: loses || (wait > self.usual_wait() && !window.has_rested),
             overflows,
-            is_flooded: junk as f64 > FLOOD_SHARE * honest as f64,
+            is_flooded: has_junk || share(inputs.flooded_for, length) > 1.0 - TARGET,
         };
-        // A socket tells of what it dropped in a stall only as the thread catches up.
-        let is_at_fault = overflows && window.peak >= self.stall * EXCUSE;
-        let dropped =
-            if is_at_fault { overflowed as f64 / (overflowed + honest) as f64 } else { 0.0 };
-        let allowed = self.longest_wait(1.0).min(LONGEST_QUEUE.max(self.stall * EXCUSE));
-        let excess = share(wait - allowed, self.horizon() / 2).max(dropped / GAINS[1]);
-        let excess = excess.max(window.shed / GAINS[0]);
-        // Beside strangers, only the excess counts that their time does not explain.
-        let flood = share(flooded_for, length);
-        let is_beside_flood = flood > FLOOD_TIME;
-        let excess =
-            if is_beside_flood { (excess.min(1.0) - flood / GAINS[1]).max(0.0) } else { excess };
-        self.load.is_flooded |= is_beside_flood && excess == 0.0;
-        self.excess = excess.max(self.excess.midpoint(excess));
-        // A thread may need long for what one long stall has left, but must be done before the next.
-        let is_recovering = self.stall > LONGEST_HORIZON && self.stall <= self.last_stall;
+        tracing::trace!(load = ?self.load, "measured the load");
+        let is_harmless = !loses && wait <= self.harmless_wait().min(LONGEST_QUEUE);
+        // What has come in a long stall is no sample of the load: its senders have taken the silence for a cut.
+        // But a thread whose every step is so long must be judged.
+        if window.stalled > (*SLACKS.end()).max(window.earlier_stall * 2) {
+            self.settled_at = self.settled_at.max(now);
+        }
+        let room = self.measure_room(length, &window);
+        let factor =
+            if !self.load.is_behind || has_junk || is_harmless || now - wait < self.settled_at {
+                self.queue = None;
+                if self.load.is_behind { 1.0 } else { room }
+            } else {
+                self.measure_queue(length, &window, inputs, last.wait)
+            };
+        // The first window of a queue may be only a stall.
+        let counted = length.min(if last.is_behind { MEMORY } else { WINDOW });
         self.stall = self.stall - self.stall.scaled(share(counted, EXCUSE_FADES_IN));
-        self.last_stall = self.stall;
-        tracing::trace!(load = ?self.load, excess, debt = ?self.debt, "measured the load");
-        if self.load.is_behind && !self.load.is_flooded {
-            // A small excess costs only the last streams, and may pass. A large one soon costs all, so it counts squared.
-            let rate = excess * excess + if is_recovering { 0.0 } else { LEAST_DEBT };
-            self.fall_behind(now, counted.min(now - self.relieved_at).scaled(rate))
+        self.window.earlier_stall = self.stall;
+        let wanted = if self.load.is_behind { length } else { window.busy };
+        self.core.add(wanted, window.ran);
+        if factor < 1.0 {
+            self.note_step(now);
+            // This spell has not passed, so the next steps go by the share that it gets from now on.
+            self.core.evidence = TimeDelta::ZERO;
+        }
+        factor.clamp(*STEPS.start(), *STEPS.end())
+    }
+
+    /// Input is read in the order of its arrival. So by as much as its wait grows, the thread gets less done than comes.
+    fn measure_queue(
+        &mut self,
+        length: TimeDelta,
+        window: &Window,
+        inputs: Inputs,
+        last_wait: TimeDelta,
+    ) -> f64 {
+        let Load { wait, overflows, .. } = self.load;
+        let shed = (1.0 - self.last_place(wait)).min(1.0);
+        let saved = (shed * (1.0 - SHED_COST)).max(window.shed * (1.0 - NUMBERED_COST));
+        // A socket tells of what it dropped in a stall only as the thread catches up.
+        let dropped =
+            if overflows && window.peak >= self.stall * 2 { inputs.overflowed } else { 0 };
+        let read = 1.0 - dropped as f64 / (inputs.honest + dropped).max(1) as f64;
+        let patience = self.usable_slack() / if self.is_drawn { 2 } else { 1 };
+        let harm = if saved > 0.0 || overflows {
+            1.0
         } else {
-            self.debt = self.debt - length.scaled(REPAYMENT);
-            self.keep_up(now, &window)
+            (share(wait, self.usable_slack()) / HARMFUL_WAIT).min(1.0)
+        };
+        // The first window only shows where the wait starts from.
+        let Some(queue) = &mut self.queue else {
+            self.queue = Some(Queue::default());
+            return 1.0;
+        };
+        let reached = (length + last_wait).as_secs_f64() - wait.as_secs_f64();
+        queue.done += reached * (1.0 - saved) * read;
+        queue.length = queue.length + length;
+        queue.flooded = queue.flooded + inputs.flooded_for;
+        queue.ran = queue.ran + window.ran;
+        queue.harm = queue.harm + length.scaled(harm);
+        let lost = self.core.lost(queue.length, queue.ran);
+        let had = (queue.length - lost - queue.flooded).as_secs_f64();
+        if had - queue.done < patience.as_secs_f64() * PATIENCE[0]
+            && queue.harm - lost < patience.scaled(PATIENCE[1])
+        {
+            return 1.0;
         }
+        let done = std::mem::take(queue).done / had;
+        if done < DRAINING { done.min(1.0) * TARGET } else { 1.0 }
     }
 
-    fn fall_behind(&mut self, now: Time, debt: TimeDelta) -> f64 {
-        self.debt = self.debt + debt;
-        self.trial = (now.max(self.relieved_at), TimeDelta::ZERO);
-        if self.debt < self.patience() {
+    fn measure_room(&mut self, length: TimeDelta, window: &Window) -> f64 {
+        if window.began < self.settled_at || !self.is_drawn {
             return 1.0;
         }
-        self.note_step(now, TimeDelta::ZERO);
-        1.0 - within(self.excess * GAINS[usize::from(self.is_drawn)], STEPS)
-    }
-
-    fn keep_up(&mut self, now: Time, window: &Window) -> f64 {
-        let (since, busy) = &mut self.trial;
-        if window.began < *since || !self.is_drawn {
-            (*since, *busy) = (now.max(*since), TimeDelta::ZERO);
-            return 1.0;
-        }
-        // A stall is neither work nor room.
-        let stalled = (window.busy - window.worked).max(window.peak - LONGEST_WORK);
-        (*since, *busy) = (now.min(*since + stalled), *busy + window.worked);
-        if now - *since < TAKES {
-            return 1.0;
-        }
-        let factor = self.target.unwrap_or(TARGET) / share(*busy, now - *since);
-        self.trial = (now + TAKES, TimeDelta::ZERO);
-        within(factor, GROWTH)
+        let needs = [(TAKES, TARGET, SMALL_STEP), (SURE_AFTER, SURE_TARGET, 1.0)];
+        let factors =
+            self.rooms.iter_mut().zip(needs).filter_map(|(room, (takes, target, least))| {
+                room.length = room.length + length;
+                (room.busy, room.ran) = (room.busy + window.busy, room.ran + window.ran);
+                let lost = self.core.lost(room.busy, room.ran);
+                let Room { length, busy, .. } =
+                    (room.length - lost >= takes).then(|| std::mem::take(room))?;
+                Some(target / share(busy - lost, length - lost)).filter(|&it| it > least)
+            });
+        factors.fold(1.0, f64::max)
     }
 }
 
-fn within(value: f64, range: RangeInclusive<f64>) -> f64 {
-    value.clamp(*range.start(), *range.end())
+impl Core {
+    /// One stall counts for no more than [`MEMORY`], however long it is.
+    fn add(&mut self, wanted: TimeDelta, ran: TimeDelta) {
+        let counted = wanted.min(MEMORY);
+        if counted > TimeDelta::ZERO {
+            self.evidence = (self.evidence + counted).min(CORE_MEMORY);
+            self.taken +=
+                share(counted, self.evidence) * (share(wanted - ran, wanted) - self.taken);
+        }
+    }
+
+    /// What others have taken beyond their usual share, if the thread `wanted` to run for so long, and `ran` for so long.
+    fn lost(&self, wanted: TimeDelta, ran: TimeDelta) -> TimeDelta {
+        wanted - ran.scaled(1.0 / (1.0 - self.taken) / (1.0 - self.taken * UNEVEN))
+    }
 }
 
 fn share(part: TimeDelta, whole: TimeDelta) -> f64 {
@@ -332,46 +420,133 @@ fn share(part: TimeDelta, whole: TimeDelta) -> f64 {
 mod tests {
     use super::*;
 
-    /// When the line first moves forward on a thread that is always busy. It begins with a stall of so many
-    /// milliseconds, and `wait` gives those of its queue for the time since.
-    fn first_step(stall: u64, inputs: Inputs, wait: impl Fn(u64) -> u64) -> Option<u64> {
-        let (mut line, ms) = (Line::default(), TimeDelta::from_millis);
-        (0..3_000).take_while(|&since| wait(since) > 0).find(|&since| {
-            let until = Time::default() + ms(stall + since);
-            line.inputs = inputs;
-            line.note_clock(until);
-            line.note_wait(ms(wait(since)));
-            line.end_turn(Worked { until, busy: ms(1), may_rest: false }).is_some_and(|it| it < 1.0)
-        })
-    }
-
     const HONEST: Inputs =
         Inputs { honest: 100, junk: 0, flooded_for: TimeDelta::ZERO, overflowed: 0 };
 
+    fn ms(millis: u64) -> TimeDelta {
+        TimeDelta::from_millis(millis)
+    }
+
+    /// Plays 4 s of a thread that would be `load` busy if it ran always and shed nothing, and that stands still whenever it
+    /// `is_stalled`. Returns when the line first moves, and by what factor.
+    fn first_step(
+        mut line: Line,
+        load: f64,
+        inputs: Inputs,
+        is_stalled: impl Fn(u64) -> bool,
+    ) -> Option<(u64, f64)> {
+        let (mut waited, mut ran) = (0.0, TimeDelta::ZERO);
+        (1..4_000).find_map(|now| {
+            waited += 1.0;
+            if is_stalled(now) {
+                return None;
+            }
+            let (until, wait) = (Time::default() + ms(now), ms(1).scaled(waited));
+            let shed = (1.0 - line.last_place(wait)).min(1.0);
+            let could = (1.0 - share(inputs.flooded_for, ms(1))) / load / (1.0 - shed * SHED_COST);
+            let busy = ms(1).scaled((waited / could).min(1.0));
+            (waited, ran) = ((waited - could).max(0.0), ran + busy);
+            line.inputs.honest += inputs.honest;
+            line.inputs.junk += inputs.junk;
+            line.inputs.flooded_for = line.inputs.flooded_for + inputs.flooded_for;
+            line.note_clock(until);
+            line.note_wait(wait);
+            let factor = line.end_turn(Worked { until, busy, may_rest: waited == 0.0 }, || ran)?;
+            (factor != 1.0).then_some((now, factor))
+        })
+    }
+
+    fn with_slack(millis: u64) -> Line {
+        Line { slack: Some(ms(millis)), ..Line::default() }
+    }
+
     #[test]
-    fn the_longer_a_standing_queue_is_the_sooner_it_moves_the_line() {
-        let steps = [5, 9, 30, 80].map(|wait| first_step(0, HONEST, |_| wait));
-        assert!(
-            matches!(steps, [None, Some(700..=800), Some(250..=450), Some(..=75)]),
-            "{steps:?}"
-        );
+    fn the_first_step_goes_to_what_the_thread_gets_done_and_comes_sooner_with_less_slack() {
+        for load in [1.2, 2.0, 3.0] {
+            let [long, short] =
+                [50, 25].map(|it| first_step(with_slack(it), load, HONEST, |_| false).unwrap());
+            assert!(short.0 < long.0 && long.0 <= 450, "{load}: {long:?} {short:?}");
+            assert!(
+                [long, short].iter().all(|it| (0.8..1.0).contains(&(it.1 * load))),
+                "{load}: {long:?} {short:?}"
+            );
+        }
     }
 
     #[test]
     fn no_stall_moves_it_if_its_queue_drains() {
-        for stall in [20, 50, 100, 400] {
-            assert_eq!(first_step(stall, HONEST, |since| stall.saturating_sub(since / 2)), None);
+        for stall in [20, 50, 100, 400, 1_000] {
+            assert_eq!(
+                first_step(with_slack(30), 0.8, HONEST, |now| (100..100 + stall).contains(&now)),
+                None
+            );
         }
-        assert!(first_step(100, HONEST, |_| 100).is_some());
+    }
+
+    /// Stalls of 3 to 40 ms take a third of the time.
+    #[test]
+    fn a_busy_hypervisor_does_not_move_it_on_a_thread_that_has_room() {
+        for seed in 0..200 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let spells =
+                (0..200).flat_map(|_| [(false, rng.usize(1..86)), (true, rng.usize(3..=40))]);
+            let stalled =
+                Vec::from_iter(spells.flat_map(|(it, length)| std::iter::repeat_n(it, length)));
+            assert_eq!(
+                first_step(with_slack(30), 0.3, HONEST, |now| stalled[now as usize]),
+                None,
+                "seed {seed}"
+            );
+        }
+    }
+
+    /// From 2 s on the thread gets a fifth of its core, in slices that are too short to be stalls.
+    #[test]
+    fn a_slow_spell_moves_it_only_if_it_lasts() {
+        let first = |lasts: u64| {
+            let is_stalled = |now| (2_000..2_000 + lasts).contains(&now) && now % 5 > 0;
+            first_step(with_slack(30), 0.5, HONEST, is_stalled)
+        };
+        assert_eq!(first(500), None);
+        assert!(matches!(first(2_000), Some((2_500..3_500, ..1.0))), "{:?}", first(2_000));
+    }
+
+    #[test]
+    fn neither_a_short_standing_wait_nor_a_flood_that_overflows_moves_it() {
+        let flood = Inputs { junk: 100, overflowed: 100, ..HONEST };
+        for (wait, inputs) in [(ms(5), HONEST), (ms(30), flood)] {
+            let mut line = Line::default();
+            for since in (1..3_000).map(ms) {
+                let until = Time::default() + since;
+                line.inputs = inputs;
+                line.note_clock(until);
+                line.note_wait(wait);
+                let worked = Worked { until, busy: ms(1), may_rest: false };
+                assert_eq!(line.end_turn(worked, || since).unwrap_or(1.0), 1.0, "{wait:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn it_moves_back_only_into_room_and_at_once_if_that_is_large() {
+        let step =
+            |load| first_step(Line { is_drawn: true, ..with_slack(30) }, load, HONEST, |_| false);
+        assert!(matches!(
+            [0.04, 0.4, 0.85, 0.97].map(step),
+            [Some((50, 22.0..24.0)), Some((50, 2.2..2.4)), Some((300, 1.1..1.15)), None]
+        ));
     }
 
     #[test]
     fn a_stall_outlasts_the_turn_that_ends_it_but_no_later_rest() {
-        let (mut line, ms) = (Line::default(), TimeDelta::from_millis);
+        let mut line = Line::default();
         let stalls = [500, 501].map(|at| {
             let until = Time::default() + ms(at);
             line.note_clock(until);
-            line.end_turn(Worked { until, busy: TimeDelta::ZERO, may_rest: true });
+            line.end_turn(
+                Worked { until, busy: TimeDelta::ZERO, may_rest: true },
+                TimeDelta::default,
+            );
             line.stall()
         });
         assert!(stalls[0] > ms(450) && stalls[1] == ms(1), "{stalls:?}");
@@ -379,20 +554,23 @@ mod tests {
 
     #[test]
     fn a_growing_queue_moves_it_far_long_before_a_long_deadline() {
-        let ms = TimeDelta::from_millis;
-        let mut line = Line { harmless_wait: ms(900), ..Line::default() };
-        let first = (0..3_000).find_map(|since| {
-            let until = Time::default() + ms(since);
-            line.note_clock(until);
-            line.note_wait(ms(since * 2 / 3));
-            let factor = line.end_turn(Worked { until, busy: ms(1), may_rest: false })?;
-            (factor < 1.0).then_some((since, factor))
-        });
-        assert!(matches!(first, Some((375..=500, ..0.5))), "{first:?}");
+        let first = first_step(with_slack(1_000), 3.0, HONEST, |_| false);
+        assert!(matches!(first, Some((375..=550, ..0.5))), "{first:?}");
     }
 
     #[test]
-    fn a_flood_does_not_move_it() {
-        assert_eq!(first_step(0, Inputs { junk: 100, overflowed: 100, ..HONEST }, |_| 80), None);
+    fn a_peers_junk_does_not_move_it() {
+        assert_eq!(
+            first_step(Line::default(), 2.0, Inputs { junk: 100, ..HONEST }, |_| false),
+            None
+        );
+    }
+
+    #[test]
+    fn beside_a_flood_it_moves_only_if_the_thread_would_be_overloaded_without_that() {
+        let flood = Inputs { flooded_for: ms(1).scaled(0.55), ..HONEST };
+        let moves =
+            [0.85, 1.5].map(|load| first_step(Line::default(), load, flood, |_| false).is_some());
+        assert_eq!(moves, [false, true]);
     }
 }

@@ -196,7 +196,7 @@ pub fn noise(
     ephemeral: Secret,
     build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
-    let prologue = [b"hawser 4", &config.id.0.to_be_bytes()[..], initiation_head].concat();
+    let prologue = [b"hawser 5", &config.id.0.to_be_bytes()[..], initiation_head].concat();
     let params = NOISE.parse().expect("a Noise protocol name");
     Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
         .local_private_key(pair.own.0.bytes())

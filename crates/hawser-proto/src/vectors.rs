@@ -120,12 +120,14 @@ fn assert_frames(name: &str, control: &Control, frames: &[StreamFrame]) {
 #[test]
 fn the_initiators_frames() {
     let control = Control {
+        failover: None,
         at: secs(5_001),
         busy: true,
         load: Default::default(),
         interval: ms(20),
         rush: false,
         rests: true,
+        overflows: false,
         report_every: ms(5),
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
         wall: Some(WallOffset(-1_000_000_000)),
@@ -171,12 +173,14 @@ fn the_responders_frames() {
     let (clock_offset, paths) =
         (Some(-4_993_000_000_000), [silent.clone(), heard].into_iter().collect());
     let control = Control {
+        failover: None,
         at: secs(7),
         busy: false,
         load: hawser_wire::format::control::ThreadLoad::Moderate,
         interval: ms(250),
         rush: false,
         rests: false,
+        overflows: false,
         report_every: ms(20),
         echo: None,
         wall: None,
@@ -212,8 +216,17 @@ fn the_responders_frames() {
     let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];
     assert_frames("refusing-frames", &Control { report, ..control.clone() }, &frames);
 
+    let [left, taken] = ["a", "b"].map(hawser_trunk::hop::short_name);
+    let failover = Some((PATH, hawser_wire::format::control::Failover { left, taken }));
+    assert_frames("failover-frames", &Control { failover, ..control.clone() }, &[]);
+
     let handover = HandoverFrames { unsaved: true, ..Default::default() };
     assert_frames("unsaved-frames", &Control { handover, ..control.clone() }, &[]);
+
+    let handover = HandoverFrames { is_driven: true, ..Default::default() };
+    let counted = Counted::Elsewhere(Count { run: 7, before: 300 });
+    let frames = [StreamFrame::Count { number: STREAM, counted }];
+    assert_frames("driven-frames", &Control { handover, ..control.clone() }, &frames);
 
     let token: Token = BASE64.encode(vector("token")).parse().unwrap();
     let proof = ControlProof::new(&token.key, 0x2222_2222_2222_2222, 300, CONSOLE);

@@ -29,7 +29,7 @@ pub struct Admission {
 /// The totals of the active connections.
 #[derive(Default)]
 struct Totals {
-    /// How many paths use each token. They share its rate, so it counts once.
+    /// How many paths use each token, or one that is derived from it. They share its rate, so it counts once.
     tokens: FxHashMap<TokenClaims, usize>,
     /// The sum of their rates, in bits per second.
     rate: u128,
@@ -68,7 +68,7 @@ impl Admission {
 
     /// Whether a path with this token may become active.
     pub fn has_room(&self, token: TokenClaims) -> bool {
-        self.fits(&self.totals(), token)
+        self.fits(&self.totals(), token.issued())
     }
 
     fn fits(&self, totals: &Totals, token: TokenClaims) -> bool {
@@ -81,7 +81,7 @@ impl Admission {
 
     /// Makes a reservation if there is room.
     pub fn reserve(&self, now: Time, token: TokenClaims) -> Option<Reservation> {
-        let totals = &mut *self.totals();
+        let (totals, token) = (&mut *self.totals(), token.issued());
         self.fits(totals, token).then(|| {
             let paths = totals.tokens.entry(token).or_default();
             if *paths == 0 {

@@ -1,22 +1,26 @@
 //! Hop receipts at a relay. It reads those of a lossy next hop, to repair what that has lost and to skip what the
-//! receiver has. And it writes them for an end whose own hop is lossy.
+//! receiver has. It also skips by a centre's trunk receipts. And it writes them for an end whose own hop is lossy.
 
 use hawser_codec::Equation;
 use hawser_schedule::hop_repair::{CLEAN_HOP, HopRepairs, RECEIPT_DELAY, Source};
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_trunk::hop::Attachment;
-use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, ReceiptRequest, SkippedPacket};
+use hawser_wire::format::hop::MAX_RECODED_STREAMS;
+use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, Progress, ReceiptRequest};
 use hawser_wire::format::packet::{ControlPacket, DataPacket, SessionTag, split_source};
 use hawser_wire::format::symbol::peek_stamp;
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{FIRST_NUMBER, Kind};
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::{Footprint, Time, TimeDelta};
 
 use super::entry::Sending;
 use super::transit::Transit;
 
-/// A Skipped record is sent once it has this many bytes. With one more packet it still fits the least MTU.
-const SKIPPED_ROOM: usize = 400;
+/// A packet with a longer head is not skipped.
+const LONGEST_SKIPPED_HEAD: usize = 64;
+
+/// A trunk receipt counts for so long. A later stream may have the same byte, and counts its symbols from the start.
+const PROGRESS_LASTS: TimeDelta = TimeDelta::from_millis(100);
 
 /// A hop keeps its receipts for this long after its last losses. Long fades are far apart.
 const LOSSY_FOR: TimeDelta = TimeDelta::from_secs(10);
@@ -29,8 +33,6 @@ pub struct NextHop {
     transit: Transit,
     /// When the receiver last reported losses.
     lossy_at: Time,
-    /// The body of the next Skipped record.
-    skipped: Vec<u8>,
     /// The sender was last told that receipts are coming.
     was_answered: bool,
 }
@@ -41,51 +43,26 @@ impl NextHop {
         if is_wanted && receiver.report.loss >= CLEAN_HOP {
             slot.get_or_insert_default().lossy_at = now;
         }
-        slot.take_if(|hop| !hop.has_skipped() && (!is_wanted || now - hop.lossy_at > LOSSY_FOR));
+        slot.take_if(|hop| !is_wanted || now - hop.lossy_at > LOSSY_FOR);
     }
 
-    /// Leaves a source or a repair out, if the last receipt has named all its symbols. Returns whether it has.
-    pub fn skip(
-        &mut self,
-        head: RecordHead,
-        packet: &DataPacket<'_>,
-        to: &mut Attachment,
-        out: &mut Sending<'_>,
-    ) -> bool {
-        let (now, kind) = (out.now, head.kind);
-        let receipt = self.repairs.receipt(now).filter(|_| packet.session == self.session);
-        let known = receipt.and_then(|receipt| receipt.of_stream(packet.stream));
-        let Some(len) = known.and_then(|known| length_without_payload(kind, packet, known)) else {
-            return false;
-        };
-        let packet = DataPacket { content: &packet.content[..=len], ..*packet };
-        SkippedPacket { kind, packet }.write(&mut self.skipped);
-        if self.skipped.len() >= SKIPPED_ROOM {
-            self.send_skipped(head, to, out);
-        }
-        out.stats.skipped += 1;
-        true
+    /// What its last receipt says of a packet's stream.
+    pub fn known(&self, now: Time, packet: &DataPacket<'_>) -> Option<&KnownSymbols> {
+        self.repairs
+            .receipt(now)
+            .filter(|_| packet.session == self.session)?
+            .of_stream(packet.stream)
+    }
+
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(&self.session);
+        // The next packet numbers are not known. With this one it notes the least in vain.
+        self.repairs.note_footprint(u16::MAX, footprint);
     }
 
     /// Whether it does more than to measure the hop.
     pub fn has_work(&self) -> bool {
-        self.was_answered || self.has_skipped() || self.repairs.next_due().is_some()
-    }
-
-    fn has_skipped(&self) -> bool {
-        !self.skipped.is_empty()
-    }
-
-    /// Sends the Skipped record, if there is one.
-    pub fn send_skipped(&mut self, head: RecordHead, to: &mut Attachment, out: &mut Sending<'_>) {
-        if self.has_skipped() {
-            let head = RecordHead { kind: Kind::Skipped, alone: false, ..head };
-            let bytes =
-                to.send(head, out.server, out.outbox, |body| body.append(&mut self.skipped));
-            self.skipped.clear();
-            to.outbound.spend(out.now, bytes);
-            out.stats.bytes += bytes as u64;
-        }
+        self.was_answered || self.repairs.next_due().is_some()
     }
 
     /// Notes a source or a repair that has been forwarded or skipped.
@@ -116,7 +93,10 @@ impl NextHop {
         let Some(stamp) = peek_stamp(symbol) else { return };
         let sent_at = arrived - self.transit.wait(arrived, stamp, window);
         let (stream, number, size) = (packet.stream, number as u32, symbol.len());
-        self.repairs.note_source(Source { stream, number, size, sent_at, window }, packet_time);
+        self.repairs.note_source(
+            Source { stream, number, size, sent_at, window, is_patient: false },
+            packet_time,
+        );
     }
 
     pub fn handle_receipt(&mut self, arrived: Time, receipt: HopReceipt) {
@@ -130,6 +110,51 @@ impl NextHop {
         let is_answered = self.repairs.timeout(now).is_some();
         std::mem::replace(&mut self.was_answered, is_answered) != is_answered
     }
+}
+
+/// What an end's trunk receipts have said of the streams that it receives, and when. The oldest is first.
+#[derive(Default)]
+pub struct TrunkReceipts(Vec<(Time, Progress)>);
+
+impl TrunkReceipts {
+    pub fn add(&mut self, arrived: Time, progress: Progress) {
+        let same = self.0.iter().position(|(_, it)| it.stream == progress.stream);
+        if let Some(index) = same.or((self.0.len() == MAX_RECODED_STREAMS).then_some(0)) {
+            self.0.remove(index);
+        }
+        self.0.push((arrived, progress));
+    }
+
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(&self.0[..]);
+    }
+
+    /// What they say of a packet's stream.
+    #[inline]
+    pub fn known(&self, now: Time, packet: &DataPacket<'_>) -> Option<KnownSymbols> {
+        let (at, progress) = self.0.iter().find(|(_, it)| it.stream == packet.stream)?;
+        (progress.session == packet.session && now - *at <= PROGRESS_LASTS)
+            .then(|| KnownSymbols::new(progress.stream, progress.first))
+    }
+}
+
+/// Sends a source or a repair without its payload, if all its symbols are `known`. Returns whether it has.
+#[inline]
+pub fn skip(
+    (head, packet): (RecordHead, &DataPacket<'_>),
+    known: &KnownSymbols,
+    to: &mut Attachment,
+    out: &mut Sending<'_>,
+) -> bool {
+    let (now, kind) = (out.now, head.kind);
+    let Some(len) = length_without_payload(kind, packet, known) else { return false };
+    let head = RecordHead { kind: Kind::Skipped, alone: false, urgent: false, ..head };
+    let write = |body: &mut _| packet.write_skipped(kind, len, body);
+    let bytes = to.send(head, out.server, out.outbox, write);
+    to.outbound.spend(now, bytes);
+    out.stats.bytes += bytes as u64;
+    out.stats.skipped += 1;
+    true
 }
 
 /// How much of a packet's content comes before its payload, if it may be skipped.
@@ -146,7 +171,7 @@ fn length_without_payload(
         equation.runs().all(|run| known.covers(run)).then(|| equation.payload())
     };
     let len = packet.content.len() - payload.filter(|it| !it.is_empty())?.len();
-    (len < SkippedPacket::MAX_CONTENT).then_some(len)
+    (len < LONGEST_SKIPPED_HEAD).then_some(len)
 }
 
 /// What has come from an end that asks for receipts.

@@ -5,7 +5,22 @@
 
 #![forbid(unsafe_code)]
 
+/// Borrows what an entry needs to send from a [`Relay`], and leaves its other fields free.
+macro_rules! sending {
+    ($relay:expr, $now:expr, $outbox:expr) => {
+        $crate::entry::Sending {
+            now: $now,
+            is_late: $relay.admission.overload.is_late(),
+            server: &mut $relay.server,
+            outbox: $outbox,
+            stats: &mut $relay.stats,
+            staging: &mut $relay.staging,
+        }
+    };
+}
+
 mod admission;
+mod ahead;
 mod config;
 mod entry;
 mod hop_receipts;
@@ -22,10 +37,11 @@ mod urgency;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use hawser_codec::Work;
+use hawser_codec::{Staging, Work};
 use hawser_plane::fair_queue::FairQueue;
 use hawser_trunk::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use hawser_wire::crypto::{Entropy, SHORT_TAG_LEN};
+use hawser_wire::format::hop_receipt::Progress;
 use hawser_wire::format::packet::DataPacket;
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Header, Kind};
@@ -35,6 +51,7 @@ use hawser_wire::{
 use rustc_hash::FxHashMap;
 
 use self::admission::Admission;
+use self::ahead::Ahead;
 pub use self::config::*;
 use self::entry::{EndIndex, FlowKey, ForwardingEntry, Occasion, Revision, Sending};
 use self::initials::Initials;
@@ -51,6 +68,8 @@ pub const STALE_REQUEST: TimeDelta = TimeDelta::from_millis(100);
 const STANDBY_ENTRIES: usize = 16_384;
 /// One connection starts no more recoded packets in a poll after this much work, over all its paths.
 const RECODING_PER_POLL: Work = Work::from_micros(200);
+/// What one entry of a trunk receipt takes.
+const PROGRESS_WORK: Work = Work(60);
 /// An entry's timer is never set for sooner than this, so one connection cannot keep a turn going.
 const MIN_TIMER: TimeDelta = TimeDelta::from_micros(200);
 /// A draining relay wakes about so many connections at each sweep. All at once could fill their centre's thread.
@@ -73,14 +92,16 @@ pub struct Relay {
     entries: FxHashMap<EntryKey, ForwardingEntry>,
     tokens: Tokens,
     revision: Revision,
+    staging: Staging,
     /// The entries of one connection for which a recoded packet may have become due.
     due: Vec<EntryKey>,
-    /// When entries have sparse repairs to send. One counts only if it is still its entry's `timer`.
+    /// When entries have repairs or receipts to send. One counts only if it is still its entry's `timer`.
     timers: BinaryHeap<Reverse<(Time, EntryKey)>>,
     /// When a sweep found idle connections that hold up a drain, until they have been asked to wake.
     drain_held_up_at: Option<Time>,
     fair_queue: FairQueue<ConnectionId, (Origin, RecordHead)>,
     initials: Initials,
+    ahead: Ahead,
     /// The length of the last record that was handled.
     last_len: usize,
     /// The time that all inputs of this turn were charged.
@@ -123,11 +144,13 @@ impl Relay {
             entries: FxHashMap::default(),
             tokens: Tokens::default(),
             revision: Revision::default(),
+            staging: Staging::default(),
             due: Vec::new(),
             timers: BinaryHeap::new(),
             drain_held_up_at: None,
             fair_queue: FairQueue::default(),
             initials: Initials::default(),
+            ahead: Ahead::default(),
             last_len: 0,
             turn_time: TimeDelta::ZERO,
             deferred_wait: TimeDelta::ZERO,
@@ -171,12 +194,7 @@ impl Relay {
         match (self.server.answer(now, &caller, attachment, outbox)?, known) {
             (Answer::Opened(request), _) => return self.attach(now, key, *request, outbox),
             (Answer::Kept, Some((entry, end))) => {
-                let (server, stats) = (&mut self.server, &mut self.stats);
-                entry.send_status(
-                    end,
-                    &self.admission,
-                    &mut Sending { now, server, outbox, stats },
-                );
+                entry.send_status(end, &self.admission, &mut sending!(self, now, outbox));
             }
             (Answer::Kept | Answer::CookieSent, _) => {}
         }
@@ -198,7 +216,7 @@ impl Relay {
         let end = entry.find_or_add(claims.role, claims.console);
         entry.forget_flows();
         let attached = self.server.attach(now, request, entry.attachment(end), outbox)?;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         self.admission.count_caller(now, key.0, attached != Attached::SameProcess);
         if attached == Attached::Contested {
             // Both ends wake up, so that the peer too finds out whether the client is dead.
@@ -233,6 +251,17 @@ impl Relay {
                 let request = self.server.check_attach(date, trunk, connection, record.body)?;
                 return self.attach(now, key, request, outbox);
             }
+            (Kind::TrunkReceipt, _) => {
+                for progress in Progress::all_in(record.body) {
+                    let key = (connection.group().connection(progress.member), path);
+                    self.entries
+                        .get_mut(&key)
+                        .into_iter()
+                        .for_each(|it| it.handle_progress(origin, progress));
+                    self.stats.work += PROGRESS_WORK;
+                }
+                return Ok(());
+            }
             (Kind::Status | Kind::Control | Kind::HopReceipt, _)
             | (Kind::Response, Role::Responder) => {}
             (Kind::Initiation, Role::Initiator) => {}
@@ -245,13 +274,14 @@ impl Relay {
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
         let intake = entry.admit(now, origin, record, &mut self.tokens)?;
         let author = intake.author;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         if kind == Kind::Status {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
             entry.handle_control_proof(author, out.server);
             entry.forget_flows();
             answer_report(Occasion::Report, entry, author, &self.admission, out);
             entry.add_receipt_to_status(author, out);
+            entry.note_footprint(author, out.server, (&self.tokens, intake));
             return Ok(());
         }
         if kind == Kind::HopReceipt {
@@ -261,19 +291,11 @@ impl Relay {
             }
             return Ok(());
         }
-        let overload = &mut self.admission.overload;
-        let service = entry.service_for(kind, overload);
-        let is_whole = service == Service::Everything;
+        let is_whole = entry.service_for(kind, &self.admission.overload) == Service::Everything;
         let may_end_bar = !is_whole && entry.may_end_bar(now, (role, Some(author)), kind);
-        let is_urgent =
-            may_end_bar || (overload.minds_urgency() && entry.is_urgent(now, role, record));
-        if is_urgent {
-            if entry.admit_urgent(arrived, author, record.body.len(), service) {
-                overload.count_urgent();
-            } else if !is_whole {
-                entry.send_status_to_all(&self.admission, out);
-                return Err(DropReason::Overloaded);
-            }
+        if !entry.admit_urgent(arrived, author, record.body.len(), is_whole) {
+            entry.send_status_to_all(&self.admission, out);
+            return Err(DropReason::Overloaded);
         }
         // Handshake initiations also go through standby relays, and must not reserve room there.
         if role == Role::Initiator
@@ -300,7 +322,7 @@ impl Relay {
             FlowKey { revision: self.revision, trunk, console: record.head.console, stream };
         let flow = entry.add_flow(now, of_flow, (intake, receiver, head.console), mode)?;
         let has_work = entry.pass_data(flow, (arrived, record), &mut self.tokens, out);
-        if !is_plain || is_urgent {
+        if !is_plain {
             entry.drop_last_flow();
         }
         if has_work? {
@@ -324,22 +346,20 @@ impl Relay {
                 || entry.may_end_bar(now, (role, trunk.and_then(|it| entry.author_in(it))), kind)
         };
         let overload = &self.admission.overload;
-        let rank = Rank::of(key.0, key.1);
-        let is_shed = kind.is_data() && overload.sheds(rank);
         let refuses = |entry: &ForwardingEntry| match entry.service_for(kind, overload) {
-            Service::Everything if !is_shed => false,
-            Service::Everything | Service::Urgent => !is_urgent(entry),
+            Service::Everything => false,
+            Service::Urgent => !is_urgent(entry),
             Service::Nothing => true,
         };
         (kind.is_data() || matches!(kind, Kind::Control | Kind::Initiation))
-            && (is_shed || overload.service(rank) != Service::Everything)
+            && overload.service(Rank::of(key.0, key.1)) != Service::Everything
             && self.entries.get(&key).is_none_or(refuses)
     }
 
     /// Tells the connections that it has begun or ceased to refuse, without waiting for their reports.
     fn announce_refusals(&mut self, now: Time, outbox: &mut Outbox) {
         let Some(has_changed) = self.admission.overload.take_change() else { return };
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         // To tell thousands of idle ends of a stall would be another stall.
         for entry in self.entries.values_mut().filter(|it| has_changed(it.rank) && !it.is_idle()) {
             entry.send_status_to_all(&self.admission, out);
@@ -353,7 +373,7 @@ impl Relay {
             return;
         }
         let count = self.entries.values().filter(|entry| entry.holds_up_a_drain()).count();
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         for entry in self.entries.values_mut().filter(|entry| entry.holds_up_a_drain()) {
             // By lot, so that those that are dead or cannot move do not take every turn.
             if self.rng.usize(..count) < WAKES_PER_SWEEP {
@@ -365,11 +385,11 @@ impl Relay {
     /// Writes the recoded packets that are due. A relay that is late gives them up instead.
     fn recode(&mut self, now: Time, outbox: &mut Outbox) {
         let work_limit = self.stats.work + RECODING_PER_POLL;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         for key in self.due.drain(..) {
             let Some(entry) = self.entries.get_mut(&key) else { continue };
-            if self.admission.overload.is_late() {
-                entry.cancel_recoding();
+            if out.is_late {
+                entry.cancel_recoding(out);
             }
             entry.serve_receipts(&self.admission, &mut self.rng, out);
             entry.recode(self.recode, work_limit, &mut self.rng, out);
@@ -402,6 +422,7 @@ impl Relay {
             .map(|&Reverse((at, _))| at)
             .into_iter()
             .chain(self.drain_held_up_at)
+            .chain(self.server.next_heartbeats())
             .min()
     }
 

@@ -4,7 +4,7 @@
 
 use hawser_wire::pacer::Pacer;
 use hawser_wire::work_budget::WorkBudget;
-use hawser_wire::{Rate, Time, TimeDelta, TokenClaims};
+use hawser_wire::{Footprint, Rate, Time, TimeDelta, TokenClaims};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -44,7 +44,11 @@ impl Limits {
 impl Tokens {
     /// Notes that a token is used on this path.
     pub fn find_or_add(&mut self, claims: TokenClaims, path: u8) -> TokenIndex {
-        let index = *self.indices.entry(claims).or_insert_with(|| {
+        // A holder can derive any number of tokens, so all its drives have one rate together.
+        let connection =
+            claims.drive.map_or(claims.connection, |_| claims.connection.group().connection(0));
+        let holder = TokenClaims { connection, ..claims.issued() };
+        let index = *self.indices.entry(holder).or_insert_with(|| {
             let rate = Rate(claims.rate.0.saturating_mul(BUDGET_RATE_FACTOR));
             let (inbound, work) = (Pacer::new(claims.rate), WorkBudget::new(rate, BUDGET_DEPTH));
             TokenIndex(self.limits.insert(Limits { inbound, work, paths: 0 }))
@@ -56,6 +60,10 @@ impl Tokens {
     #[inline]
     pub fn limits(&mut self, index: TokenIndex) -> &mut Limits {
         &mut self.limits[index.0]
+    }
+
+    pub fn note_footprint(&self, index: TokenIndex, footprint: &mut Footprint) {
+        footprint.add(&self.limits[index.0]);
     }
 
     /// Forgets those that have no debt left.

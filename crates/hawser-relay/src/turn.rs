@@ -3,13 +3,15 @@
 //! A relay has no clock, and sends for all connections together. So it counts the time that each
 //! connection costs, and does not measure it.
 
+use arrayvec::ArrayVec;
 use hawser_plane::fair_queue::{SLICE, TinyRecords};
+use hawser_trunk::hop::Content;
 use hawser_wire::format::packet::{DATA_OVERHEAD, DataPacket};
 use hawser_wire::format::trunk::{OwnRecord, Record, RecordHead, Records, TrunkDatagram};
 use hawser_wire::format::{DatagramType, Header, Kind};
-use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
+use hawser_wire::{ConnectionId, DropReason, Envelope, Outbox, Received, Time, TimeDelta};
 
-use super::entry::{FlowKey, Sending};
+use super::entry::FlowKey;
 use super::initials::Waiting;
 use super::overload::Demand;
 use super::{Backlog, Origin, Relay, note_work};
@@ -29,6 +31,16 @@ const KEY_EXCHANGE_TIME: TimeDelta = TimeDelta::from_micros(60);
 const MANY_DEFERRED: usize = 8;
 /// A relay's sockets all have this number.
 const SOCKET: usize = 0;
+/// It looks ahead over so many runs of a batch.
+const RUNS_AT_ONCE: usize = 48;
+
+/// What an authentic datagram says of all its records.
+#[derive(Clone, Copy)]
+struct Opened {
+    origin: Origin,
+    opener: ConnectionId,
+    congested: bool,
+}
 
 impl Relay {
     /// Says how long the next batch has waited, and what waits behind it. Returns whether the relay is late,
@@ -37,20 +49,24 @@ impl Relay {
         if self.has_many_deferred() {
             (backlog.waited, backlog.has_more) = (backlog.waited.max(self.deferred_wait), true);
         }
-        self.admission.overload.note_batch(now, backlog);
-        self.revise_if_overloaded();
+        self.admission.overload.note_batch(now, backlog, self.entries.len() > 1);
         self.admission.overload.is_late()
     }
 
-    /// Says how long the turn that has just ended took, with its reading and sending.
-    pub fn note_busy_time(&mut self, now: Time, busy: TimeDelta) {
-        self.admission.overload.note_turn(now, busy);
-        self.revise_if_overloaded();
+    /// Says how long the turn that has just ended took, with its reading and sending. Now and then it asks for the
+    /// thread's processor time.
+    pub fn note_busy_time(
+        &mut self,
+        now: Time,
+        busy: TimeDelta,
+        run_time: impl FnOnce() -> TimeDelta,
+    ) {
+        self.revision.0 += u64::from(self.admission.overload.note_turn(now, busy, run_time));
     }
 
-    fn revise_if_overloaded(&mut self) {
-        let overload = &self.admission.overload;
-        self.revision.0 += u64::from(overload.drops_any() || overload.minds_urgency());
+    /// Whether it is behind, or refuses some connections.
+    pub fn is_overloaded(&self) -> bool {
+        self.admission.overload.is_overloaded()
     }
 
     /// The work of recoding that it has counted since its start.
@@ -73,32 +89,69 @@ impl Relay {
         self.handle_datagrams(now, [received], outbox)
     }
 
-    /// The same for several, which costs less for each.
+    /// The same for several, which costs less for each. Each may be a [run](Envelope::segment).
     pub fn handle_datagrams<'a>(
         &mut self,
         now: Time,
         datagrams: impl IntoIterator<Item = Received<'a>>,
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        for received in datagrams {
-            self.take_datagram(now, received, outbox);
+        self.admission.overload.note_clock(now);
+        let mut datagrams = datagrams.into_iter().fuse();
+        loop {
+            let mut runs = ArrayVec::<_, RUNS_AT_ONCE>::new();
+            runs.extend(datagrams.by_ref().take(RUNS_AT_ONCE));
+            self.ahead.read(&runs, &self.entries);
+            for (index, run) in runs.iter().enumerate() {
+                self.ahead.fetch(index, &self.entries);
+                self.take_run(now, run, outbox);
+            }
+            if !runs.is_full() {
+                break;
+            }
         }
         self.first_drop.take().map_or(Ok(()), Err)
     }
 
+    fn take_run(&mut self, now: Time, run: &Received<'_>, outbox: &mut Outbox) {
+        // The header of the last datagram, if that was authentic. An overloaded relay first asks whether to open the next.
+        let (mut last, may_go_on) = (None, !self.admission.overload.refuses_any());
+        for bytes in run.datagrams() {
+            let header = bytes.first_chunk::<{ Header::LEN }>();
+            let next = last.filter(|&(it, _)| it == header).and_then(|(_, opened): (_, Opened)| {
+                Some((opened, self.server.open_next(opened.origin.trunk, bytes)?))
+            });
+            let alone;
+            let (opened, records) = if let Some(next) = next {
+                next
+            } else {
+                let envelope = Envelope { segment: 0, ..run.envelope };
+                alone = self.open(now, Received { envelope, bytes }, outbox);
+                last = alone.as_ref().filter(|_| may_go_on).map(|it| (header, it.0));
+                let Some((opened, content)) = &alone else { continue };
+                (*opened, content.records())
+            };
+            self.take_records(now, &opened, records, outbox);
+        }
+    }
+
+    /// Handles any datagram but for its records, which it returns.
     #[inline]
-    fn take_datagram(&mut self, now: Time, received: Received<'_>, outbox: &mut Outbox) {
-        let header = match Header::parse(received.bytes) {
-            Ok(header) => header,
-            Err(reason) => return self.count(Err(reason)),
-        };
+    fn open<'a>(
+        &mut self,
+        now: Time,
+        received: Received<'a>,
+        outbox: &mut Outbox,
+    ) -> Option<(Opened, Content<'a>)> {
+        let header = Header::parse(received.bytes).map_err(|it| self.count(Err(it))).ok()?;
         let opened = match header.kind {
             DatagramType::Initial | DatagramType::InitialWithCookie => {
                 let outcome = self.offer_initial(now, header, received, outbox);
-                return self.first_drop = self.first_drop.or(outcome.err());
+                self.first_drop = self.first_drop.or(outcome.err());
+                return None;
             }
             DatagramType::Trunk
-                if self.admission.overload.drops_any()
+                if self.admission.overload.refuses_any()
                     && self.refuses_all(now, header, received.bytes) =>
             {
                 Err(DropReason::Overloaded)
@@ -106,24 +159,33 @@ impl Relay {
             DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
             DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
         };
-        let (trunk, content) = match opened {
-            Ok(opened) => opened,
-            Err(reason) => return self.count(Err(reason)),
-        };
+        let (trunk, content) = opened.map_err(|it| self.count(Err(it))).ok()?;
         let (path, author) = (header.path as u8, header.towards.peer());
         let origin = Origin { trunk, path, author, arrived: received.envelope.arrived };
-        let (group, mut tiny) = (header.connection.group(), TinyRecords::default());
-        for Record { head, body } in content.records() {
-            let record = Record { head: RecordHead { congested: content.congested, ..head }, body };
-            let connection = group.connection(head.member);
+        Some((Opened { origin, opener: header.connection, congested: content.congested }, content))
+    }
+
+    #[inline(always)]
+    fn take_records(
+        &mut self,
+        now: Time,
+        &Opened { ref origin, opener, congested }: &Opened,
+        records: Records<'_>,
+        outbox: &mut Outbox,
+    ) {
+        let mut tiny = TinyRecords::default();
+        for Record { head, body } in records {
+            let record = Record { head: RecordHead { congested, ..head }, body };
+            let connection = opener.group().connection(head.member);
             if !self.fair_queue.is_deferred(connection)
                 && let Some((outcome, time)) =
-                    self.handle_in_flow(now, connection, &origin, record, outbox)
+                    self.handle_in_flow(now, connection, origin, record, outbox)
             {
                 self.turn_time = self.turn_time + time;
+                self.admission.overload.bulk += u64::from(!head.urgent);
                 self.count(outcome);
             } else {
-                self.offer(now, header.connection, &origin, record, &mut tiny, outbox);
+                self.offer(now, opener, origin, record, &mut tiny, outbox);
             }
         }
     }
@@ -145,7 +207,7 @@ impl Relay {
         let entry = self.entries.get_mut(&key)?;
         let (revision, trunk) = (self.revision, origin.trunk);
         let flow = entry.find_flow(FlowKey { revision, trunk, console: head.console, stream })?;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         let has_work = match entry.admit_to_flow(now, flow, (origin, body.len()), &mut self.tokens)
         {
             Ok(()) => entry.pass_data(flow, (origin.arrived, record), &mut self.tokens, out),
@@ -242,7 +304,7 @@ impl Relay {
 
     /// Whether Initials wait, and the thread has time for them.
     fn may_take_initials(&self) -> bool {
-        self.initials.is_busy() && !self.admission.overload.is_late()
+        self.initials.is_busy() && self.admission.overload.has_time()
     }
 
     /// Gives the Initials that wait one slice, all together. In a rush a late thread does so too, since only
@@ -369,6 +431,7 @@ impl Relay {
             self.recode_and_charge(now, outbox);
         }
         self.poll_transmit(now, outbox);
+        self.server.send_heartbeats(now, SOCKET, outbox);
         self.fair_queue.begin_turn();
         self.initials.begin_turn();
     }

@@ -3,6 +3,7 @@
 //! *Capacity* is the most cranes that one thread carries with 99.9% on time. The threads here are slower than a real
 //! core, so that about twenty cranes fill one.
 
+use std::convert::Infallible;
 use std::fmt;
 
 use rayon::prelude::*;
@@ -172,17 +173,28 @@ pub fn slowest_that_fits(fits: impl Fn(f64) -> bool) -> f64 {
     slowness(largest_that_fits(0, |steps| fits(slowness(steps))))
 }
 
-/// The largest number that `fits`, where all below it do too. The search begins at `guess`, and is quick if that is near.
 fn largest_that_fits(guess: i32, fits: impl Fn(i32) -> bool) -> i32 {
-    let guess_fits = fits(guess);
+    let Ok(largest) = try_largest_that_fits::<Infallible>(guess, |it| Ok(fits(it)));
+    largest
+}
+
+/// The largest number that `fits`, where all below it do too. The search begins at `guess`, and is quick if that is near.
+pub fn try_largest_that_fits<E>(
+    guess: i32,
+    fits: impl Fn(i32) -> Result<bool, E>,
+) -> Result<i32, E> {
+    let guess_fits = fits(guess)?;
     let (mut near, mut step) = (guess, if guess_fits { 1 } else { -1 });
-    while fits(near + step) == guess_fits {
+    while fits(near + step)? == guess_fits {
         assert!(step.abs() < 256, "nothing fits, or everything");
         (near, step) = (near + step, 2 * step);
     }
-    let low = near.min(near + step);
-    let between = Vec::from_iter(low + 1..low + step.abs());
-    low + between.partition_point(|&it| fits(it)) as i32
+    let (mut low, mut high) = (near.min(near + step), near.max(near + step));
+    while high - low > 1 {
+        let middle = low + (high - low + 1) / 2;
+        *(if fits(middle)? { &mut low } else { &mut high }) = middle;
+    }
+    Ok(low)
 }
 
 impl Case {
@@ -213,15 +225,8 @@ impl Thread {
         let play = |loads: [f64; 2], times, thread: &str| {
             node.play(seed, loads.map(|it| (it * capacity as f64).round() as usize), times, thread)
         };
-        let most = |figure, value, limit| Bar {
-            case: case.to_string(),
-            figure,
-            value,
-            limit,
-            is_least: false,
-            is_aim: false,
-        };
-        let least = |figure, value, limit| Bar { is_least: true, ..most(figure, value, limit) };
+        let most = |figure, value, limit| Bar::at_most(case, figure, value, limit);
+        let least = |figure, value, limit| Bar::at_least(case, figure, value, limit);
         let warm = |seconds: f64| node.warm_up_s() + seconds;
         let no_pause = |load: f64, outcome: &Outcome, thread: &str| {
             let earlier = (warm(0.0) > 0.0).then(|| play([load, 0.0], [0.0, warm(0.0)], thread));
@@ -305,6 +310,16 @@ fn bytes_around_stall(outcome: &Outcome, warm_up_s: f64) -> [f64; 2] {
 }
 
 impl Bar {
+    /// A promise that the value stays within the limit.
+    pub fn at_most(case: impl ToString, figure: &'static str, value: f64, limit: f64) -> Self {
+        Self { case: case.to_string(), figure, value, limit, is_least: false, is_aim: false }
+    }
+
+    /// A promise that it reaches the limit.
+    pub fn at_least(case: impl ToString, figure: &'static str, value: f64, limit: f64) -> Self {
+        Self { is_least: true, ..Self::at_most(case, figure, value, limit) }
+    }
+
     /// Whether the value keeps its limit.
     pub fn holds(&self) -> bool {
         if self.is_least { self.value >= self.limit } else { self.value <= self.limit }

@@ -295,6 +295,52 @@ fn a_stream_that_never_resumes_is_timed_to_the_end() {
     assert_eq!(Record::new().send(1).lose(0..1).wait(700).commits(&[]).heal, 700 * MILLI);
 }
 
+/// The spare has begun the second epoch. Four messages of the first have no number yet.
+fn taken_over_early(end: End) -> Record {
+    let mut record = Record::new();
+    record.checker = record.checker.with_spare(end);
+    record.wait(1000).send(2).deliver(0..2).send(4).wait(10);
+    if end == End::Sender {
+        record.end_epoch(2);
+    }
+    record.new_epoch().wait(1).send(2).deliver(0..2);
+    record
+}
+
+#[test]
+fn an_early_takeover_is_a_lapse_and_excuses_only_its_own_gap() {
+    let offences = |record: Record| {
+        Vec::from_iter(record.checker.finish(record.now * MILLI).offences.into_keys())
+    };
+    for end in End::BOTH {
+        let mut record = taken_over_early(end);
+        record.wait(1).incident(end, Change::Kill).incident(end, Change::Restart);
+        record.wait(1).send(1).deliver(2..3);
+        assert_eq!(offences(record), [Offence::NeedlessHandover]);
+
+        let mut record = taken_over_early(end);
+        record.wait(1).send(1);
+        assert_eq!(offences(record), [Offence::Missing, Offence::NeedlessHandover]);
+
+        // With no early takeover, a kill must still end the epoch.
+        let mut record = Record::new();
+        record.checker = record.checker.with_spare(end);
+        record.incident(end, Change::Kill).incident(end, Change::Restart);
+        record.wait(1).send(1).deliver(0..1);
+        assert_eq!(offences(record), [Offence::MixedEpochs]);
+    }
+    // Only a former receiver may go on in the first epoch, and its numbers are still checked.
+    for (end, seqs, expected) in [
+        (End::Receiver, 2..4, &[Offence::NeedlessHandover][..]),
+        (End::Receiver, 1..4, &[Offence::Duplicate, Offence::NeedlessHandover]),
+        (End::Sender, 2..4, &[Offence::MixedEpochs, Offence::NeedlessHandover]),
+    ] {
+        let mut record = taken_over_early(end);
+        record.got(Seen::Lost { epoch: 1, seqs });
+        assert_eq!(offences(record), expected);
+    }
+}
+
 #[test]
 fn mixed_epochs() {
     let restarted = || {

@@ -64,6 +64,24 @@ fn a_first_spell_of_jitter_is_not_taken_for_a_pause_of_the_sender() {
     hawser_testkit::known_bug("LH1", "on_time is", || assert!(report.on_time >= 0.999, "{report}"));
 }
 
+/// Two senders race at the end of a long queue. Their misses depend on that instant and hardly on the seed, so the record,
+/// which has one instant, leaves them out. The limits are the means of 0.3.0 over the same instants, with the record's slack.
+#[test]
+fn a_race_of_two_senders_costs_no_more_than_it_did_whenever_it_begins() {
+    let scenario = &files()["found/S1-seed-770120997.toml"];
+    let play = |step: u64| {
+        let mut scenario = Scenario { seed: 8_801 + step, ..scenario.clone() };
+        let queue = scenario.faults.iter_mut().find(|it| it.for_s == Some(2.1)).unwrap();
+        queue.for_s = Some((2_070 + step) as f64 / 1e3);
+        hawser_sim::run(&scenario).report
+    };
+    let reports: Vec<_> = (0..60).into_par_iter().map(play).collect();
+    for (stream, recorded) in [("s2", 130.05), ("bulk", 4_120.85)] {
+        let mean = reports.iter().map(|it| it.also[stream].missed as f64).sum::<f64>() / 60.0;
+        assert!(mean <= recorded * 1.05, "{stream} has missed {mean}");
+    }
+}
+
 #[test]
 fn every_file_that_is_recorded_or_listed_is_played() {
     let files = files();

@@ -6,11 +6,10 @@ use hawser_sim::overload::{Bar, Case, Node, Thread};
 use hawser_testkit::seeds::on_seeds;
 
 /// The bars that an open bug spoils.
-const SPOILED: [(Node, Case, &str, &str); 4] = [
+const SPOILED: [(Node, Case, &str, &str); 3] = [
     (Node::Relay, Case::Overload(2), "video, % of capacity", "D13"),
     (Node::Relay, Case::Overload(4), "commands on time, %", "D13"),
     (Node::Relay, Case::Overload(4), "losses reported late", "D13"),
-    (Node::Relay, Case::Stall(100), "video lost, ms", "D1"),
 ];
 
 fn keeps_its_bars(node: Node, cases: &[Case]) {
@@ -53,5 +52,5 @@ fn a_relay_keeps_its_bars() {
 /// These are apart, since a doubt about an open bug plays further seeds.
 #[test]
 fn a_relay_gets_no_worse_where_it_misses_an_aim() {
-    keeps_its_bars(Node::Relay, &[Case::Overload(2), Case::Overload(4), Case::Stall(100)]);
+    keeps_its_bars(Node::Relay, &[Case::Overload(2), Case::Overload(4)]);
 }

@@ -319,6 +319,27 @@ fn each_threads_turns_follow_its_most_urgent_stream() {
     }
 }
 
+/// With a status of high priority it reads in every turn, which shows what the delays would be.
+#[test]
+fn a_busy_centre_reads_video_less_often_and_sends_its_commands_as_soon() {
+    let [patient, urgent] = ["normal", "high"].map(|priority| {
+        let text = format!(
+            "about = 'A busy centre.'\nseed = 1\nseconds = 2\ndeadline_ms = 60
+            [[streams]]\ncount = 12\ntraffic = 'console'\npps = 2000\nbytes = 1200
+            [[streams.also]]\nname = 'status'\npriority = '{priority}'\ntraffic = 'steady'\npps = 10\nbytes = 64
+            [[streams.also]]\nname = 'commands'\ndirection = 'back'\npriority = 'high'\ndeadline_ms = 22
+            traffic = 'steady'\npps = 100\nbytes = 64
+            [[paths]]\nname = 'fibre'\nrate_mbit = 45\nnear = {{ delay_ms = 6 }}\nfar = {{ delay_ms = 2 }}
+            [receiver_thread]\nconnections = 12"
+        );
+        hawser_sim::run(&text.parse().unwrap()).report
+    });
+    assert_eq!((patient.missed, patient.also["commands"].missed), (0, 0), "{patient}");
+    let video = patient.p50_ms - urgent.p50_ms;
+    let commands = patient.also["commands"].p50_ms - urgent.also["commands"].p50_ms;
+    assert!((0.4..=1.5).contains(&video) && commands <= 0.1, "{video} ms, and {commands} ms");
+}
+
 #[test]
 fn a_stream_that_cannot_come_up_fails() {
     let mut scenario = shipped("promises/everyday");

@@ -40,9 +40,9 @@ pub fn python_tools() -> PathBuf {
 
 /// Builds the Python package's wheel in `directory`, and installs it in `installed` there.
 pub fn install_python_package(directory: &Path) {
-    // Maturin moves what cargo has built, so two must not run at once.
+    // Maturin moves what cargo has built, so two must not run at once. Its compilers must not starve the other tests.
     let script = r#"
-        flock "$PACKAGE" "$TOOLS/maturin" build --locked --profile dev --compatibility linux -m "$PACKAGE/Cargo.toml" -o .
+        flock "$PACKAGE" nice "$TOOLS/maturin" build --locked --profile dev --compatibility linux -m "$PACKAGE/Cargo.toml" -o .
         "$TOOLS/pip" install --no-index --target installed hawser-*.whl"#;
     let output = Command::new("sh")
         .args(["-ec", script])

@@ -98,6 +98,7 @@ impl LoadGenerator {
                 wall: None,
             };
             let report = HopReport {
+                wants_heartbeat: false,
                 receipts: None,
                 urgent: Default::default(),
                 changes: 0,

@@ -9,7 +9,7 @@ use hawser_wire::crypto::{KeyPair, Secret, Tagger, key_exchange};
 use hawser_wire::format::hop::{
     Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus,
 };
-use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, SkippedPacket};
+use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, Progress};
 use hawser_wire::format::packet::{DataPacket, SessionTag, StreamNumber};
 use hawser_wire::format::trunk::{Ack, RecordHead};
 use hawser_wire::format::{Header, Kind, Reader};
@@ -112,6 +112,13 @@ fn the_length_of_its_input_decides_how_a_tag_is_made() {
 #[test]
 fn opening_a_trunk() {
     assert_eq!(token(CONNECTION, 2).reveal(), BASE64.encode(vector("token")));
+    let desk = DeskClaim {
+        connection: ConnectionId(0x1234_0005),
+        version: 1,
+        issued_ms: 1_800_000_000_000,
+    };
+    let derived = token(CONNECTION, 2).for_drive(0x3333_3333_3333_3333, Some(desk)).unwrap();
+    assert_eq!(derived.reveal(), BASE64.encode(vector("drive-token")));
     let proof = ControlProof::new(&token(CONNECTION, 2).key, 0x2222_2222_2222_2222, 300, CONSOLE);
     let proving = HopReport { changes: 7, control_proof: Some(proof), ..hop_report() };
     assert_eq!(written(|out| proving.write(out)), vector("proving-report"));
@@ -172,10 +179,18 @@ fn hop_receipts() {
     let receipt = HopReceipt { session, packet_number: 258, held, streams };
     assert_eq!(written(|out| receipt.write(out)), vector("hop-receipt"));
 
-    let (content, tag) = (&[0, 0, 3, 0xe9, 4], &[0xee; 8]);
+    let entries = [(7, 1_000), (31, 258)].map(|(member, first)| Progress {
+        member,
+        session,
+        stream: 2,
+        first,
+    });
+    assert_eq!(entries.map(Progress::bytes).concat(), vector("trunk-receipt"));
+    assert_eq!(Vec::from_iter(Progress::all_in(&vector("trunk-receipt"))), entries);
+
+    let (content, tag) = (&[0, 0, 3, 0xe9, 4, 5, 6], &[0xee; 8]);
     let packet = DataPacket { session, stream: 2, packet_number: 259, content, tag };
-    let skipped = SkippedPacket { kind: Kind::Source, packet };
-    assert_eq!(written(|out| skipped.write(out)), vector("skipped"));
+    assert_eq!(written(|out| packet.write_skipped(Kind::Source, 4, out)), vector("skipped"));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::crypto::{KeyPair, Secret, key_exchange};
 use crate::format::Reader;
-use crate::{ConnectionId, TokenClaims};
+use crate::{ConnectionId, DeskClaim, TokenClaims};
 
 /// The text is not a valid key, pool secret or token.
 #[derive(Debug, thiserror::Error)]
@@ -20,10 +20,13 @@ pub struct BadKey {
     len: usize,
 }
 
-fn from_base64<const N: usize>(text: &str, what: &'static str) -> Result<[u8; N], BadKey> {
+fn decode(text: &str) -> Option<Zeroizing<Vec<u8>>> {
     // A program may pass a file's text as it read it, with a byte order mark.
-    let bytes = BASE64.decode(text.trim_start_matches('\u{feff}').trim()).map(Zeroizing::new).ok();
-    bytes.and_then(|bytes| bytes[..].try_into().ok()).ok_or(BadKey { what, len: N })
+    BASE64.decode(text.trim_start_matches('\u{feff}').trim()).map(Zeroizing::new).ok()
+}
+
+fn from_base64<const N: usize>(text: &str, what: &'static str) -> Result<[u8; N], BadKey> {
+    decode(text).and_then(|bytes| bytes[..].try_into().ok()).ok_or(BadKey { what, len: N })
 }
 
 /// One end's X25519 key. It has no `Display`, and `Debug` hides it.
@@ -107,7 +110,8 @@ impl PoolSecret {
 
     #[doc(hidden)]
     pub fn token_key(&self, claims: TokenClaims) -> Secret {
-        self.0.derive("pass", &[&claims.bytes()])
+        let issued = self.0.derive("pass", &[&claims.issued().bytes()]);
+        if claims.drive.is_some() { drive_key(&issued, claims) } else { issued }
     }
 
     /// The pool's X25519 key, from which the keys of its trunks are made.
@@ -156,6 +160,13 @@ impl Token {
         self.claims
     }
 
+    /// A token for the same pool and for the [direct drive](ConnectionId::drive) under this grant. A host derives one for
+    /// a `desk`, and a crane its own for none. It ends when this token does, and none can be derived from it.
+    pub fn for_drive(&self, grant: u64, desk: Option<DeskClaim>) -> Option<Self> {
+        let claims = self.claims.for_drive(grant, desk)?;
+        Some(Self { claims, key: drive_key(&self.key, claims), pool_key: self.pool_key })
+    }
+
     /// The token as text, for a file that only its owner can read.
     pub fn reveal(&self) -> String {
         BASE64.encode(Zeroizing::new(
@@ -167,13 +178,16 @@ impl Token {
 impl FromStr for Token {
     type Err = BadKey;
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        const LEN: usize = Token::LEN;
-        let bytes = Zeroizing::new(from_base64::<LEN>(text, "a token")?);
-        let mut reader = Reader::new(&*bytes);
-        TokenClaims::read(&mut reader)
-            .and_then(|claims| {
-                Ok(Self { claims, key: Secret::new(reader.array()?), pool_key: reader.array()? })
-            })
-            .map_err(|_| BadKey { what: "a token", len: LEN })
+        let read = |bytes: Zeroizing<Vec<u8>>| {
+            let mut reader = Reader::new(&bytes);
+            let claims = TokenClaims::read(&mut reader).ok()?;
+            let (key, pool_key) = (Secret::new(reader.array().ok()?), reader.array().ok()?);
+            reader.u8().is_err().then_some(Self { claims, key, pool_key })
+        };
+        decode(text).and_then(read).ok_or(BadKey { what: "a token", len: Self::LEN })
     }
+}
+
+fn drive_key(parents: &Secret, claims: TokenClaims) -> Secret {
+    parents.derive("drive", &[&claims.bytes()])
 }

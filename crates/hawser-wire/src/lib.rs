@@ -29,13 +29,14 @@ pub mod replay;
 pub mod work_budget;
 
 pub use drops::*;
+pub use format::count::{Count, Counted};
 pub use format::handshake::{ControlState, Term};
 pub use format::hop::VERSION as PROTOCOL_VERSION;
-pub use format::token::TokenClaims;
+pub use format::token::{DeskClaim, DriveClaims, TokenClaims};
 pub use format::upstream::Upstream;
 pub use format::{CONNECTION_ID_OFFSET, addressee};
 #[doc(hidden)]
-pub use hawser_codec::prefetch;
+pub use hawser_codec::{Footprint, prefetch};
 pub use keys::*;
 pub use outbox::*;
 pub use priority::*;

@@ -18,6 +18,21 @@ pub const MTU_RANGE: std::ops::RangeInclusive<u16> = 576..=9000;
 pub struct ConnectionId(pub u32);
 
 impl ConnectionId {
+    /// The ids from this on are those of direct drives.
+    pub const FIRST_DRIVE: Self = Self(0xffe0_0000);
+
+    /// Whether it is that of a direct drive.
+    pub fn is_drive(self) -> bool {
+        self >= Self::FIRST_DRIVE
+    }
+
+    /// The id of a crane's direct drive under this grant. The drives of one crane are one group. Only an id under 65,536
+    /// has any.
+    pub fn drive(self, grant: u64) -> Option<Self> {
+        let group = Group(Self::FIRST_DRIVE.group().0 + u32::from(u16::try_from(self.0).ok()?));
+        Some(group.connection((grant % u64::from(Group::SIZE)) as u8))
+    }
+
     /// The group that it belongs to.
     pub fn group(self) -> Group {
         Group(self.0 / Group::SIZE)

@@ -15,7 +15,10 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod turn;
+mod urgent;
 
-pub use endpoint::{ConnectionHandle, Driver, Endpoint, Moving, Portion};
+pub use endpoint::{ConnectionHandle, Driver, Endpoint, Portion};
+pub use hawser_wire::format::trunk::{URGENT_PATTERN, is_urgent};
 pub use relay::RelayNode;
 pub use turn::{Batch, Io, Next, Node, Turn};
+pub use urgent::URGENT;

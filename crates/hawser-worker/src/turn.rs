@@ -1,6 +1,6 @@
 //! The order of one turn, for ends and relays, on real sockets and in virtual time.
 
-use hawser_wire::{Outbox, Received, Time};
+use hawser_wire::{Outbox, Received, Time, TimeDelta};
 
 /// The clock and the sockets of a thread's host.
 pub trait Io {
@@ -8,7 +8,12 @@ pub trait Io {
     /// of the host since the turn began or a socket was last read, so a delivery takes its own reading.
     fn now(&mut self) -> Time;
 
-    /// Names each socket that has datagrams at the start of a turn.
+    /// The processor time that the thread has had. By default it has a whole core.
+    fn run_time(&mut self) -> TimeDelta {
+        self.now() - Time::default()
+    }
+
+    /// Names each socket that has datagrams at the start of a turn. See [`URGENT`](crate::URGENT).
     fn readable(&mut self, _note: impl FnMut(usize)) {}
 
     /// Reads one batch from a socket, and gives it to `take`. It may do nothing if the socket is empty or gone.

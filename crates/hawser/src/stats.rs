@@ -199,11 +199,13 @@ pub struct Failures {
     pub icmp_error_at: Option<Time>,
     /// It is a desk's, and leads to no crane, so it is meant to refuse its messages.
     pub is_unassigned: bool,
-    /// Its connection is between a desk and a host, and the desk has no crane of that host's.
+    /// Its connection is between a desk and a host, and the desk has no crane of that host's. Or it is a crane's, and
+    /// its messages go by the crane's other connection, because a desk drives directly. Or it is a direct driver's, and
+    /// the crane has no such stream.
     pub is_unused: bool,
     /// It is a crane's at a host, and a desk that has this crane gets nothing of it, from any host.
     pub unserved: Option<Unserved>,
-    /// A gateway has had no message for its stream's `silent_after`.
+    /// A gateway or a host has had no message for its stream's `silent_after`.
     pub is_silent: bool,
 }
 

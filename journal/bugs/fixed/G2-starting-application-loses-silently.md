@@ -12,7 +12,7 @@ Found by the outside test of connectors (a model).
 
 **Options that were rejected, by reasoning.** To ask after the send: a client that reads one reply and closes would have that called lost.
 
-**Cost.** One netlink question for each send to this host, where there was one for each socketful without frames, and none with them. It was not measured.
+**Cost.** One netlink question for each send to this host, where there was one for each socketful without frames, and none with them. That took 15% of a centre, so [the runs of one batch now share an answer](../../decisions/what-is-left-at-a-sender.md#the-gateways-question).
 
 **What stays open.** With RPS, the answer leaves out what another core has yet to queue. So a burst at the brim of a socket can still overflow it unseen.
 

@@ -219,3 +219,17 @@ The kernel's time was played again too, on 14 seeds of the test: 30 were named i
 | when | what happens | what to do |
 | --- | --- | --- |
 | The ends and relays are nearly full, and messages are lost | A few messages that waited behind each loss are named `late` too: about 0.3% of all, when 2% are lost. A relay's wait looks just like a pause, so not all of that can be avoided | Leave the hosts more room, or set `clock_error` |
+
+## All the known histories
+
+Each gives the same samples as a harmless one. [The manual](../../../docs/clocks.md#what-two-clocks-cannot-show) sums them up.
+
+| late by *d* | looks like |
+| --- | --- |
+| Both ends hide *d* between two echoed reports: within a round trip, or during a cut of every path | no pause |
+| The receiver hides *d* as the way forward grows by *d*. Within 0.8 s, the sender hides *d* as it shrinks again | a short queue on the way back |
+| The receiver hides *d* as a short queue on the way back shrinks by *d*. The sender hides *d* as the way forward shrinks by *d* | a forward queue that drains |
+| Both ends hide *d* in turn within 0.8 s, and the jitter of the heartbeats covers that | jitter |
+| The quickest path is cut. The receiver hides *d* as every other path becomes slower forward by *d*, and quicker than ever back by *d* | only the cut |
+
+A few other pauses of both ends can go unseen too, mostly if they are of about the jitter, of under three times the jitter on a way forward that has just grown, or within 50 ms of the start of a forward queue.

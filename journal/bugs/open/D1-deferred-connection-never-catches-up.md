@@ -207,6 +207,10 @@ Two sockets that serve the same path's index for different connections still exc
 
 [The README](../../../README.md#known-issues) lists it.
 
+## With measured room
+
+A preemption deferred the connection that it struck, and on a slow core that was half of them. [Now](../../decisions/measured-room.md) one long step in a turn is not charged. The senders still send more during the silence of a stall.
+
 ## What users still see
 
 | when | what happens | what to do |

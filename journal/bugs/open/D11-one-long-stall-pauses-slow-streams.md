@@ -51,6 +51,10 @@ Only `scripts/lab-200-cranes target/release/hawser cranes-paused` has shown the 
 
 [The README](../../../README.md#known-issues) lists it.
 
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) does not judge the input that has come in a stall of over 50 ms. The lab's case was not played again.
+
 ## What users still see
 
 | when | what happens | what to do |

@@ -46,11 +46,14 @@ It then pauses a tenth, and after that it does catch up. To pause nothing it nee
 
 [The README](../../../README.md#known-issues) lists it.
 
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) leaves the first row at 3 to 5 alarms, where 0.3.0 had 19: that thread has 7% too little time, and pauses as many streams. The sender that is just full keeps 85%. The fourth row is still held to the record.
+
 ## What users still see
 
 | when | what happens | what to do |
 | --- | --- | --- |
-| A relay's socket fills in its stall | Cranes that have no other path also lose the last 20 ms of the stall, which could still have been in time | Use a second path |
 | A relay gets twice its capacity from the start | In the first two seconds, it may carry video for only half of its capacity | Use a second path |
 | A relay gets four times its capacity | On 5 of 16 seeds it misses 3 to 12% of the commands, and reports up to 4,700 losses late | Use a second path |
 | A nearly full receiver stalls often | It pauses a few streams though it could catch up, and can miss up to 13% of commands | Give each token only the `rate` that it needs |

@@ -26,6 +26,10 @@ There was no time to try an earlier first step.
 
 [The README](../../../README.md#known-issues) lists it.
 
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) keeps both of its tests in virtual time. The first pause still takes 100 ms or more.
+
 ## What users still see
 
 | when | what happens | what to do |

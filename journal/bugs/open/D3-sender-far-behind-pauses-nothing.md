@@ -226,6 +226,12 @@ There was no time for another fix. The changes at the receiver left the figures 
 
 [The README](../../../README.md#known-issues) lists it.
 
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) takes a sender's first step by what it has numbered. Its expected failures remain: a path sends only one short burst whenever the thread has its core.
+
+[Longer bursts](../../decisions/the-usual-share-of-a-core.md#bursts-that-cover-a-wait-for-the-core) now mend that for a connection with no commands. Beside commands they cost those too much.
+
 ## What users still see
 
 | when | what happens | what to do |

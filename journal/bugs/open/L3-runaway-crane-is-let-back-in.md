@@ -41,3 +41,7 @@ The cause was the fix of K15. A stream that returns from a pause has a low mean 
 
 Sorted batches shifted the test's random numbers, and it failed on three of its eight seeds. Before any change of the packet path (e341eea7, which is 0.3.0 with the first fixes), the neighbours' limit breaks on 10 of 32 seeds and the tries' on 5. With the new path it is 11 and 9.
 Both figures are now compared with that record, and each run must keep 98% and 0.04. **A second reader calls this looser,** and it is: the limits of 99.9% and 0.12 no longer bind. They must come back with the fix.
+
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) does not probe. A stream is tried only when the measured room, counted once more for each 10 s, would hold it twice. `a_stream_that_never_fits_stays_paused_and_costs_its_neighbours_nothing` replaces the test of the tries, and the neighbours' 99.9% binds again.

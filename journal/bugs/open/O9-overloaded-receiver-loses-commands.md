@@ -142,6 +142,10 @@ A pause takes a round trip, so even a step in the first window would come after 
 
 [The README](../../../README.md#known-issues) lists it.
 
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) follows the slack, and shortens the batches behind a queue. On real processes with the fibre cut, commands still miss over 0.1% in most runs.
+
 ## What users still see
 
 | when | what happens | what to do |

@@ -15,3 +15,7 @@ Status: fixed in part
 **Left.** A flood that takes half of the thread explains any excess, so it still stops the line. So does junk from a peer or a relay, whose time is not measured. `the_line_moves_beside_a_flood_that_takes_half_of_the_thread` is an expected failure for the first, on the line alone: simulated threads still paused streams beside 60,000 datagrams a second on each hop. No test shows the second.
 
 **Test.** `a_flood_on_one_path_hides_no_overload`. Its second flood was an expected failure at a sender, and now passes. [The README](../../../README.md#known-issues) lists it.
+
+## With measured room
+
+[The new rule](../../decisions/measured-room.md) leaves a flood's time out of its measurement, so a flood of half of the thread no longer stops the line. `beside_a_flood_it_moves_only_if_the_thread_would_be_overloaded_without_that` replaces the expected failure. Junk from a peer or a relay still stops it.

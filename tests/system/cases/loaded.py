@@ -115,7 +115,7 @@ def overload(
     calm = now()
     sleep(2)
     demand(site, "all-resume", list(STREAMS), calm)
-    return site.close()
+    return site.close(is_complete)
 
 
 def stalls_in_a_cut(seed: int, lengths: list[float]) -> Record:
@@ -131,7 +131,7 @@ def stalls_in_a_cut(seed: int, lengths: list[float]) -> Record:
     sleep(0.8)
     demand(site, "stall-costs-no-more", list(STREAMS), began)
     site.note("no_alarm", began=began)
-    return site.close()
+    return site.close(is_complete)
 
 
 def idle_peers(seed: int, rivals: int) -> Record:
@@ -147,7 +147,7 @@ def idle_peers(seed: int, rivals: int) -> Record:
     began = now()
     sleep(5)
     demand(site, "recovers-fully", [*URGENT, "video"], began)
-    return site.close()
+    return site.close(is_complete)
 
 
 def narrow(seed: int, paths: list[str], mbit: float, queue: float, cuts: list[str], on_time: list[str]) -> Record:
@@ -162,7 +162,7 @@ def narrow(seed: int, paths: list[str], mbit: float, queue: float, cuts: list[st
     site.cut(*cuts)
     sleep(7)
     demand(site, "survives-a-cut", on_time, began)
-    return site.close()
+    return site.close(is_complete)
 
 
 def frames(seed: int) -> Record:
@@ -183,7 +183,7 @@ def frames(seed: int) -> Record:
         site.loop.every(1 / 60, frame)
     sleep(7)
     demand(site, "fits-its-link", [*URGENT, "video"], began)
-    return site.close()
+    return site.close(is_complete)
 
 
 CASES = {
@@ -403,6 +403,14 @@ class Judge:
                         f"a message of {it['writer']} came, and {named.get(it['gateway'])} was named",
                     )
                 )
+
+
+def is_complete(record: Record) -> bool:
+    """What is sent between two epochs never gets a number, so only a record with no new epoch is waited for."""
+    it = Judge(record)
+    it.reports()
+    has_restart = not all(out["is_pause"] for out in it.outages)
+    return has_restart or all(rule != "delivered-or-numbered" for rule, _, _ in it.wrong)
 
 
 def judge(record: Record) -> Judgement:

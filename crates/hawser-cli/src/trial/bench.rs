@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser as Within};
-use hawser_lab::bench::{codec, neighbours, relay};
+use hawser_daemon::errln;
+use hawser_lab::bench::{codec, neighbours, overload as real, relay};
+use hawser_lab::lab::Settings;
 use hawser_sim::overload;
 use indicatif::ProgressBar;
 
@@ -119,18 +121,69 @@ struct Neighbours {
     json: bool,
 }
 
-/// Overload and stall the thread of a sender, a receiver and a relay, in virtual time
+/// Overload and stall the thread of a sender, a receiver and a relay
 ///
 /// Each load is a share of what that thread carries with 99.9% on time, so no bar depends on the core.
 /// The exit code is zero if every bar holds.
 #[derive(clap::Args)]
 struct Overload {
+    /// Play these roles on real processes with the fibre cut, and not in virtual time; needs root
+    /// and four idle cores, and takes about two minutes for each
+    #[arg(long, value_name = "ROLE,...", value_delimiter = ',', num_args = 0..=1)]
+    #[arg(default_missing_value = "sender,receiver,relay", value_parser = ["sender", "receiver", "relay"])]
+    real: Vec<String>,
+    /// The cases to play on them [default: all]
+    #[arg(long, value_name = "CASE,...", value_delimiter = ',', requires = "real")]
+    #[arg(value_parser = real::CASES.map(|it| it.0))]
+    cases: Vec<String>,
+    /// The percentage of one core that the role has. With more, the rest of the lab needs more cores
+    /// [default: 35; 20 for a relay]
+    #[arg(long, value_name = "PERCENT", requires = "real", value_parser = Within::<u32>::from(5..=95))]
+    share: Option<u32>,
+    /// Take so many cranes for the capacity, and do not measure it
+    #[arg(long, value_name = "N", requires = "real", value_parser = Within::<usize>::from(2..=500))]
+    capacity: Option<usize>,
+    /// Also play the overloads in virtual time, and compare the whole streams
+    #[arg(long, requires = "real")]
+    simulate: bool,
+    /// Run the endpoints and relays with this build of `hawser` [default: this program]
+    #[arg(long, value_name = "FILE", requires = "real")]
+    program: Option<PathBuf>,
     /// The seed of the traffic and the losses
     #[arg(long, value_name = "N", default_value = "1")]
     seed: u32,
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,
+}
+
+impl Overload {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        let Self { capacity, simulate, json, .. } = self;
+        let seed = self.seed.into();
+        if self.real.is_empty() {
+            let report = overload::Report::measure(seed);
+            return print(json, &report, report.passes());
+        }
+        let is_wanted = |(name, case): &(&str, real::Case)| match &self.cases[..] {
+            [] => *case != real::Case::Capacity,
+            names => names.iter().any(|it| it == name),
+        };
+        let nodes =
+            overload::Node::ALL.into_iter().filter(|it| self.real.contains(&it.to_string()));
+        let options = real::Options {
+            settings: Settings { services: self.program, ..Settings::new(env::current_exe()?) },
+            nodes: nodes.collect(),
+            cases: real::CASES.into_iter().filter(is_wanted).collect(),
+            share: self.share.map(|it| f64::from(it) / 100.0),
+            capacity,
+            simulate,
+            seed,
+            note: |line| errln!("{line}"),
+        };
+        let report = real::run(&options)?;
+        print(json, &report, report.passes())
+    }
 }
 
 pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
@@ -161,10 +214,7 @@ pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
             let report = relay::run(&env::current_exe()?, &options)?;
             print(json, &report, report.wrong == 0)
         }
-        Part::Overload(Overload { seed, json }) => {
-            let report = overload::Report::measure(seed.into());
-            print(json, &report, report.passes())
-        }
+        Part::Overload(overload) => overload.run(),
         Part::Codec(Codec { streams, window, json }) => {
             let progress = ProgressBar::new((streams.len() * window.len()) as u64);
             let report = codec::run(&streams, &window, || progress.inc(1));

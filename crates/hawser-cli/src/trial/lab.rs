@@ -68,6 +68,7 @@ enum Part {
         parent: u32,
         #[arg(long)]
         clock_ahead_s: Option<u64>,
+        program: PathBuf,
         arguments: Vec<String>,
     },
 }
@@ -93,6 +94,13 @@ struct Host {
     /// The hosts of the receivers and cranes
     #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
     crane_hosts: Vec<lab::Host>,
+    /// You will destroy this host at about this time of the run. It may have relays, and be the first
+    /// centre host
+    #[arg(long, value_name = "HOST@SECONDS", value_delimiter = ',', value_parser = loss)]
+    lose: Vec<(lab::Host, f64)>,
+    /// The host of the spares of a centre host that is lost
+    #[arg(long, value_name = "HOST", value_parser = host)]
+    spare_host: Option<lab::Host>,
     /// When the traffic starts, in seconds since 1970; leave time for every stream to come up
     #[arg(long, value_name = "TIME")]
     start: u64,
@@ -133,7 +141,10 @@ struct Bare {
     /// Put this many bytes in a bundle [default: what the route's MTU allows]
     #[arg(long, value_name = "N")]
     bundle_bytes: Option<u16>,
-    /// Print the result as one JSON object, with each pair's stalls
+    /// Record the stalls of this machine and of the links to it that are longer than this; needs root
+    #[arg(long, value_name = "MS", value_parser = stall_ms)]
+    stall_ms: Option<f64>,
+    /// Print the result as one JSON object, with each link's stalls
     #[arg(long)]
     json: bool,
 }
@@ -183,9 +194,16 @@ struct Options {
     /// When to hand them over
     #[arg(long, value_name = "SECONDS", requires = "hand_over")]
     hand_over_at: Option<f64>,
-    /// Kill their senders instead, and let spares take them over
+    /// Kill their centre's ends instead, and let spares take them over
     #[arg(long, requires = "hand_over")]
     to_spares: bool,
+    /// Record the machines' and links' stalls that are longer than this, and judge only the messages
+    /// that none struck; needs root
+    // On, a run on machines that stall can tell their misses from the transport's. It is off by default,
+    // because it needs real-time priority, takes a little of each processor, and replaces the scenario's own
+    // limits. Turn it on for a whole port. See journal/decisions/a-verdict-for-each-message.md.
+    #[arg(long, value_name = "MS", value_parser = stall_ms)]
+    stall_ms: Option<f64>,
     /// How the applications reach their endpoints
     #[arg(long, value_enum, default_value_t)]
     interface: Interface,
@@ -217,6 +235,10 @@ struct Options {
     /// half as many [default: 64,000 with a shared hop; else 16,000 to 50,000, by the cores to spare]
     #[arg(long, value_name = "N")]
     pps_per_thread: Option<f64>,
+    /// Run the endpoints and relays with this build of `hawser` or `hawser-service`, to compare it
+    /// with another under the same load [default: this program]
+    #[arg(long, value_name = "FILE", conflicts_with = "no_proxies")]
+    program: Option<PathBuf>,
 }
 
 pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitCode> {
@@ -240,8 +262,8 @@ pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitC
             lab::play_links_inside(folder, matches!(service, commands::Command::Relay(_)))?;
             return service.run(&clap::Command::new("hawser"));
         }
-        Some(Part::Guard { parent, clock_ahead_s, arguments }) => {
-            match lab::exec_guarded(parent, clock_ahead_s, &arguments)? {}
+        Some(Part::Guard { parent, clock_ahead_s, program, arguments }) => {
+            match lab::exec_guarded(parent, clock_ahead_s, &program, &arguments)? {}
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -268,7 +290,9 @@ impl Host {
     fn run(self) -> anyhow::Result<()> {
         let Self { host, start, out, bundle_bytes, .. } = self;
         let hosts = [self.centre_hosts, self.relay_hosts, self.crane_hosts];
-        let placement = Cluster::new(start, hosts).place(&host)?;
+        let cluster =
+            Cluster::new(start, hosts).with_losses(&self.lose, self.spare_host.as_ref())?;
+        let placement = cluster.place(&host)?;
         fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
         let record = self.options.play(&self.scenario, Some(&placement), bundle_bytes)?;
         outln!("{}", record.save(&out)?.display())?;
@@ -278,10 +302,10 @@ impl Host {
 
 impl Bare {
     fn run(self) -> anyhow::Result<ExitCode> {
-        let Self { host, hosts, start, seconds, mbit, peers, bundle_bytes, json } = self;
+        let Self { host, hosts, start, seconds, mbit, peers, bundle_bytes, stall_ms, json } = self;
         let (peers, bundle_bytes) =
             (peers.unwrap_or(hosts.len() - 1), bundle_bytes.map(usize::from));
-        let load = BareLoad { start, seconds, mbit, peers, bundle_bytes };
+        let load = BareLoad { start, seconds, mbit, peers, bundle_bytes, stall_ms };
         let report = lab::measure_network(&hosts, &host, load)?;
         print(json, &report, report.silent.is_empty())
     }
@@ -295,7 +319,7 @@ impl Options {
         bundle_bytes: Option<u16>,
     ) -> anyhow::Result<Record> {
         let Self { bytes, pps, relays, shared_mtu, centres, cells, group_size, .. } = *self;
-        let Self { own_clocks, veth, pps_per_thread, .. } = *self;
+        let Self { own_clocks, veth, pps_per_thread, stall_ms, .. } = *self;
         ensure!(pps_per_thread.is_none_or(|pps| pps >= 1.0), "--pps-per-thread must be at least 1");
         let scenario = Resize { bytes, pps, relays, shared_mtu }.apply(self.play.load(file)?)?;
         let restart = |(centre, at_s)| CentreRestart { centre, at_s, for_s: self.restart_after };
@@ -306,22 +330,44 @@ impl Options {
         let (program, bundle_bytes) = (env::current_exe()?, bundle_bytes.map(usize::from));
         let settings = Settings {
             program,
+            services: self.program.clone(),
             pps_per_thread,
             own_clocks,
             veth,
             rings: matches!(self.interface, Interface::Ring),
             links_inside: self.no_proxies,
             bundle_bytes,
+            started: None,
         };
 
         let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
-        let plan =
-            Plan { centres, cells, group_size, centre_restart, handover, ..Plan::new(scenario) };
+        let plan = Plan {
+            centres,
+            cells,
+            group_size,
+            centre_restart,
+            handover,
+            stall_ms,
+            ..Plan::new(scenario)
+        };
         let plan = if self.no_trunk_proxy { plan.without_trunk_proxy()? } else { plan };
         let record = lab::play(&plan, placement, &settings, &mut |_: Progress| bar.inc(1));
         bar.finish_and_clear();
         record
     }
+}
+
+/// The watchdog's period is 1 ms, and nearly every wake-up is a little late.
+fn stall_ms(text: &str) -> Result<f64, &'static str> {
+    let is_usable = |ms: &f64| (1.0..=60_000.0).contains(ms);
+    text.parse().ok().filter(is_usable).ok_or("give from 1 to 60000 milliseconds")
+}
+
+fn loss(text: &str) -> io::Result<(lab::Host, f64)> {
+    let parts = text.split_once('@').and_then(|(name, at_s)| Some((name, at_s.parse().ok()?)));
+    let (name, at_s) =
+        parts.filter(|it| it.1 >= 0.0).ok_or(io::Error::other("write it as HOST@SECONDS"))?;
+    Ok((host(name)?, at_s))
 }
 
 fn host(text: &str) -> io::Result<lab::Host> {

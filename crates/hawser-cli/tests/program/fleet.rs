@@ -490,3 +490,37 @@ fn the_first_of_the_important_cranes_is_the_most_important_at_its_centre() {
     let lines = Vec::from_iter(file.lines().filter(|it| it.starts_with("importance")));
     assert_eq!(lines, ["importance = 1", "importance = 2"]);
 }
+
+/// The host's name is one that gives its desks ids among those of drives.
+#[test]
+fn one_key_gives_desks_the_direct_route_and_keeps_their_ids_apart_from_those_of_drives() {
+    let fixture = Fixture::new();
+    let inventory = "tokens_expire = '2100-01-01'
+        centre.north.hosts.h4426 = '7'
+        pool = [{ name = 'fibre', rate = '20Mbit/s', min_delay = '6ms', relays = [{ numbers = '1', address = '10.0.0.1:7100', crane_address = '10.1.0.1:7100' }] }]
+        stream = [{ name = 'video', from = 'crane', crane_gateway = '127.0.0.1:7300', desk_gateway = '127.0.0.1:7400' }]
+        desks = [{ numbers = '1', may = 'control', pools = ['fibre'] }]";
+    fixture.write("inventory.toml", inventory);
+    let files = || {
+        fixture.run(RUN);
+        ["cranes/crane-0007", "desks/desk-0001"].map(|it| {
+            config::from_toml::<EndpointFile>(&fixture.read(&format!("out/{it}.toml"))).unwrap()
+        })
+    };
+    let [crane, desk] = files();
+    assert!(crane.peers[0].drive.is_empty() && desk.drive.is_none());
+    assert!(desk.peers[0].id >= config::ConnectionId::FIRST_DRIVE.0);
+
+    fixture.edit("inventory.toml", "may = 'control'", "may = 'control', route = 'direct'");
+    let [crane, desk] = files();
+    assert_eq!(crane.peers[0].drive, ["video"]);
+    assert!(desk.peers[0].id < config::ConnectionId::FIRST_DRIVE.0);
+    let drive = desk.drive.unwrap();
+    assert_eq!(drive.distance, Some(hawser_proto::TimeDelta::from_millis(6)));
+    assert_eq!(drive.paths[0].relays.as_ref().unwrap()[0].address, "10.0.0.1:7100");
+
+    fixture.edit("inventory.toml", "'control'", "'watch'");
+    fixture.refuses(RUN, &["route", "may only watch"]);
+    fixture.edit("inventory.toml", "route = 'direct'", "distance = '8ms'");
+    fixture.refuses(RUN, &["distance", "route"]);
+}

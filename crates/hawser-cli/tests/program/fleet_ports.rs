@@ -159,6 +159,13 @@ fn a_step_that_cannot_be_compared_with_the_last_run_says_so() {
 }
 
 #[test]
+fn no_file_is_missed_after_a_run_that_left_out_every_crane() {
+    let fixture = fleet_with(&video("port_step = 1"));
+    fixture.run(&format!("{RUN} --except 1-65535"));
+    fixture.run(&format!("{RUN} --only 16"));
+}
+
+#[test]
 fn the_port_for_rtcp_is_checked_at_the_crane_too() {
     let fixture = Fixture::new();
     let commands = stream("commands", "centre", (20_000, 7_301), "framed = true");

@@ -673,8 +673,7 @@ fn a_console_that_is_pointed_at_another_crane_with_the_same_id_does_not_stop_tha
     fixture.write("other.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
     fixture.edit("south.toml", ":7320", ":7321");
     let _other = fixture.start("endpoint other.toml");
-    south.reload().unwrap();
-    expect_named(&south, None);
+    south.reload_until(|it| *it == Event::Controller { console: None });
     ["take", "release", "take"]
         .into_iter()
         .for_each(|verb| _ = fixture.run(&command(verb, &south)));

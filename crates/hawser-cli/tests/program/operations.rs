@@ -20,7 +20,7 @@ use crate::support::manual::Page;
 const PAGE: Page = Page("docs/operations.md");
 
 /// The test's own network routes between the hosts.
-const NETWORK: &str = "
+pub const HOSTS: &str = "
     ip address add 10.255.0.1 dev lo
     echo 1 >/proc/sys/net/ipv4/ip_forward
     host() {
@@ -34,14 +34,15 @@ const NETWORK: &str = "
             ip route add $address dev $name
         done
         ip -n $name route add default via 10.255.0.1 dev eth0 onlink
-    }
+    }";
+const NETWORK: &str = "
     host north-1 10.4.0.1
     host south-1 10.5.0.1
     host crane-0001 10.1.0.100 10.3.0.100
     for n in 1 2 3; do host fibre-$n 10.1.0.$n; done";
 
 /// One shell, into which the page's sections are typed in turn.
-struct Operator {
+pub struct Operator {
     sections: Vec<&'static str>,
     keyboard: ChildStdin,
     screen: BufReader<ChildStdout>,
@@ -49,32 +50,54 @@ struct Operator {
 
 impl Operator {
     #[expect(clippy::zombie_processes, reason = "it ends with the test's namespace")]
-    fn new(fixture: &Fixture) -> Self {
+    pub fn new(fixture: &Fixture, page: Page) -> Self {
         let mut shell = packaging_shell(fixture, "exec timeout 300 sh -eu");
         let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (keyboard, screen) = (shell.stdin.take().unwrap(), shell.stdout.take().unwrap());
         Self {
-            sections: PAGE.split("\n## ").skip(1).collect(),
+            sections: <&str>::from(page).split("\n## ").skip(1).collect(),
             keyboard,
             screen: BufReader::new(screen),
         }
     }
 
-    fn follow(&mut self, heading: &str) {
-        let section = self.sections.remove(0);
-        assert!(section.starts_with(heading));
-        let commands = blocks(section, "sh").concat();
+    pub fn follow(&mut self, heading: &str) {
+        let commands = self.commands_of(heading);
         writeln!(self.keyboard, "{{\n{commands}}} </dev/null >&2; echo done").unwrap();
         let mut answer = String::new();
         self.screen.read_line(&mut answer).unwrap();
         assert_eq!(answer, "done\n", "{heading}");
+    }
+
+    /// The same for commands that a busy machine may be too slow for, and that can be given again.
+    pub fn insist(&mut self, heading: &str) {
+        let commands = self.commands_of(heading);
+        eventually(heading, || self.ask(&commands).0 == 0);
+    }
+
+    /// The exit code of some commands, and their output.
+    pub fn ask(&mut self, commands: &str) -> (i32, String) {
+        let end = r"printf '%s\0' $code";
+        writeln!(self.keyboard, "code=0; (\n{commands}\n) </dev/null || code=$?; echo; {end}")
+            .unwrap();
+        let mut answer = Vec::new();
+        self.screen.read_until(0, &mut answer).unwrap();
+        let answer = String::from_utf8(answer).unwrap();
+        let (text, code) = answer.trim_end_matches('\0').rsplit_once('\n').expect(commands);
+        (code.parse().unwrap(), text.into())
+    }
+
+    fn commands_of(&mut self, heading: &str) -> String {
+        let section = self.sections.remove(0);
+        assert!(section.starts_with(heading));
+        blocks(section, "sh").concat()
     }
 }
 
 #[test]
 fn the_operations_guide_does_what_it_says() {
     let Some(()) = rerun_in_namespaces() else { return };
-    run(NETWORK);
+    run(&format!("{HOSTS}\n{NETWORK}"));
     let fixture = Fixture::new();
     let journal =
         |host: &str| fs::read_to_string(fixture.path(&format!("hosts/{host}/journal"))).unwrap();
@@ -82,7 +105,7 @@ fn the_operations_guide_does_what_it_says() {
     let (levers, winch) =
         (socket("north-1", "127.0.0.1:0"), socket("crane-0001", "127.0.0.1:7301"));
     let load = Load::start(levers, "127.0.0.1:20001".parse().unwrap(), winch, 200);
-    let mut operator = Operator::new(&fixture);
+    let mut operator = Operator::new(&fixture, PAGE);
 
     operator.follow("Install");
     operator.follow("A first stream");

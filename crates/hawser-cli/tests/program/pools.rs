@@ -1,10 +1,13 @@
 //! Operating a pool of real relays under load.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_daemon::log::Event;
+use hawser_daemon::monitor::{self, Target};
+use hawser_testkit::TIMEOUT;
 
+use crate::fixture::Service;
 use crate::namespace::{rerun_in_namespaces, run};
 use crate::test_network::{COMMANDS, TestNetwork, changes, drain};
 
@@ -13,6 +16,20 @@ const CONNECTIONS: usize = 8;
 fn loaded(network: &mut TestNetwork) {
     // Each is in a group of its own, so that every relay gets some.
     (0..CONNECTIONS as u32).for_each(|group| _ = network.add_connection(32 * group));
+}
+
+/// The ends back off from a relay that has stalled, for 30 s and then for longer. So this waits until they have come back.
+#[track_caller]
+fn drain_under_load(relay: Service) {
+    let target =
+        Target::local().unwrap().into_iter().find(|it| it.pid() == Some(relay.pid())).unwrap();
+    let give_up = Instant::now() + 5 * TIMEOUT;
+    while !matches!(target.status(0).unwrap().service, monitor::Service::Relay(it) if it.active_connections > 0)
+    {
+        assert!(Instant::now() < give_up, "the relay carries no connection");
+        sleep(Duration::from_millis(100));
+    }
+    assert!(drain(relay) > 0);
 }
 
 /// Adds a relay, upgrades one, retires one and rotates the secret, calling `between` after each step.
@@ -27,12 +44,12 @@ fn operate(network: &mut TestNetwork, between: impl Fn(&TestNetwork, &str)) {
     network.deploy(&ends, all_rerouted);
     between(network, "added");
 
-    assert!(drain(a) > 0);
+    drain_under_load(a);
     between(network, "drained");
     let a = network.start_relay("a");
     between(network, "upgraded");
 
-    assert!(drain(b) > 0);
+    drain_under_load(b);
     network.pool.remove("b");
     network.deploy(&ends, all_rerouted);
     between(network, "retired");
@@ -53,7 +70,7 @@ fn operate(network: &mut TestNetwork, between: impl Fn(&TestNetwork, &str)) {
     // A relay that has never known the old secret takes every connection.
     drain(a);
     let _a = network.start_relay("a");
-    assert!(drain(c) > 0);
+    drain_under_load(c);
     between(network, "replaced");
 }
 

@@ -64,7 +64,7 @@ fn expect_obeyed(fixture: &Fixture, wanted: &[u16]) {
 #[test]
 fn the_files_of_init_open_and_their_keys_and_tokens_carry_a_message() {
     let Some(()) = on_own_host() else { return };
-    for release in RELEASES {
+    for release in RELEASES.iter().chain(&["d1d6d5e9"]) {
         for (name, files) in [("two-way", ["sender", "receiver"]), ("tunnel", ["crane", "centre"])]
         {
             let fixture = stored(release, name);
@@ -82,9 +82,57 @@ fn the_files_of_init_open_and_their_keys_and_tokens_carry_a_message() {
 
 #[test]
 fn a_fleets_inventory_and_key_give_the_same_files() {
-    for fixture in RELEASES.map(|it| stored(it, "fleet")) {
+    for fixture in RELEASES.iter().chain(&["d1d6d5e9"]).map(|it| stored(it, "fleet")) {
         assert_eq!(output(&mut fixture.command("fleet inventory.toml --out out")), "");
     }
+}
+
+#[test]
+fn a_stored_ledger_lets_no_retired_key_return() {
+    let (fixture, run) = (stored("d1d6d5e9", "desks"), "fleet inventory.toml --out out");
+    assert_eq!(output(&mut fixture.command(run)), "");
+    let inventory = fixture.read("inventory.toml");
+    let old_key = inventory.replace("\nkeys.", "\n#keys.").replace("# keys.", "keys.");
+    let old_version = inventory.replace("key_version = 4", "key_version = 3");
+    for (edited, word) in [(old_key, "crane-0001"), (old_version, "key_version")] {
+        fixture.write("inventory.toml", &edited);
+        fixture.refuses(run, &[word]);
+    }
+}
+
+#[test]
+fn a_desks_player_and_a_two_way_entry_go_on_from_the_stored_state() {
+    let Some(()) = on_own_host() else { return };
+    let fixture = stored("d1d6d5e9", "desks");
+    let [camera, player, client, plc] = [0, 7400, 0, 7502].map(|port| {
+        let socket = UdpSocket::bind(("127.0.0.1", port)).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    });
+    let host = start(&fixture, "endpoint out/centres/north/host.toml");
+    let _others = [
+        "relay out/relays/fibre-1.toml",
+        "endpoint out/desks/desk-0001.toml",
+        "endpoint out/cranes/crane-0001.toml",
+    ]
+    .map(|it| start(&fixture, it));
+    let assign = format!("desk control desk-0001 crane-0001 --pid {}", host.pid());
+    eventually("the desk gets its crane", || {
+        fixture.command(&assign).output().unwrap().status.success()
+    });
+    let mut packet = [0; 12];
+    eventually("a picture comes", || {
+        camera.send_to(b"\x80\x60\0\0\0\0\0\0SSRC", "127.0.0.1:7300").unwrap();
+        player.recv(&mut packet).is_ok()
+    });
+    // These are the source and the number in `state/rtp`.
+    assert_eq!(packet[8..], [73, 44, 75, 49]);
+    assert!(u16::from_be_bytes([packet[2], packet[3]]) >= 2901, "{packet:?}");
+    // A record of ports that did not open would keep new clients out.
+    eventually("a request comes", || {
+        client.send_to(b"read", "127.0.0.1:20001").unwrap();
+        plc.recv(&mut packet).is_ok()
+    });
 }
 
 #[test]
@@ -105,9 +153,9 @@ fn a_fleet_divides_into_the_cranes_that_have_moved_and_the_rest() {
     assert!(run("--except 1-4").contains("removed centres/north/host.toml"));
 }
 
-/// The fleet of 0.2.0 just after its processes have stopped.
-fn stored_in_this_boot() -> Fixture {
-    let fixture = stored("0.2.0", "fleet");
+/// A release's fleet just after its processes have stopped.
+fn stored_in_this_boot(release: &str) -> Fixture {
+    let fixture = stored(release, "fleet");
     // The copies in memory must be from this boot, and this user's.
     let boot =
         fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap().trim().replace('-', "");
@@ -115,16 +163,28 @@ fn stored_in_this_boot() -> Fixture {
         let name =
             format!("{}-{}", copy.file_name().display(), rustix::process::geteuid().as_raw());
         let text = boot.clone() + &fs::read_to_string(copy.path()).unwrap()[boot.len()..];
-        fs::write(fixture.runtime_directory().join(name), text).unwrap();
+        // A trace holds only in the boot that wrote it, so none is stored, and no copy may name one.
+        fs::write(fixture.runtime_directory().join(name), text.replacen(" 1\n", " 0\n", 1))
+            .unwrap();
     }
     fixture
 }
 
-/// The spare controls crane 1. To a new crane, a console of the old protocol is as good as absent.
 #[test]
-fn an_upgraded_crane_allows_no_takeover_until_it_has_heard_its_controller() {
+fn a_crane_from_0_2_allows_no_takeover_until_it_has_heard_its_controller() {
     let Some(()) = on_own_host() else { return };
-    let (fixture, file) = (stored_in_this_boot(), "out/cranes/crane-0001.toml");
+    expect_no_takeover_after_an_upgrade_from("0.2.0");
+}
+
+#[test]
+fn a_crane_from_0_3_allows_no_takeover_until_it_has_heard_its_controller() {
+    let Some(()) = on_own_host() else { return };
+    expect_no_takeover_after_an_upgrade_from("d1d6d5e9");
+}
+
+/// The spare controls crane 1. To a new crane, a console of the old protocol is as good as absent.
+fn expect_no_takeover_after_an_upgrade_from(release: &str) {
+    let (fixture, file) = (stored_in_this_boot(release), "out/cranes/crane-0001.toml");
     fixture.edit(file, "consoles =", "takeover_after = '500ms'\nconsoles =");
     let spare = fixture.read("out/centres/north/spare.toml");
     fixture.write("spare.toml", &spare.replace(":2000", ":2100"));
@@ -145,12 +205,13 @@ fn an_upgraded_crane_allows_no_takeover_until_it_has_heard_its_controller() {
 #[test]
 fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgraded_together() {
     let Some(()) = on_own_host() else { return };
-    let fixture = stored_in_this_boot();
-    expect_obeyed(&fixture, &[21001, 20003]);
-    // A downgrade must find no grant.
-    assert!(fixture.read("state/controller-1").contains(" none\n"));
-    assert!(!fixture.path("state/terms").exists());
-    expect_obeyed(&fixture, &[21001, 20003]);
+    for fixture in ["0.2.0", "d1d6d5e9"].map(stored_in_this_boot) {
+        expect_obeyed(&fixture, &[21001, 20003]);
+        // A downgrade must find no grant.
+        assert!(fixture.read("state/controller-1").contains(" none\n"));
+        assert!(!fixture.path("state/terms").exists());
+        expect_obeyed(&fixture, &[21001, 20003]);
+    }
 }
 
 #[test]
@@ -189,6 +250,18 @@ fn a_stored_survey_is_judged_with_its_stalls_over_the_time_that_they_were_watche
         stored("c538f867", "survey").run("survey judge . --video 1Mbit/s --deadline 200ms");
     for wanted in ["crane's host in 7 s", "lacks the 1.5 s", "FITS"] {
         assert!(printed.contains(wanted), "{printed}");
+    }
+}
+
+#[test]
+fn the_incidents_and_the_survey_of_0_3_read_as_they_did() {
+    let fixture = stored("d1d6d5e9", "desks");
+    let listed = output(fixture.command("explain crane-0001 --state state").env("TZ", "UTC"));
+    assert_eq!(listed, fixture.read("listed.txt"));
+    let fixture = stored("d1d6d5e9", "survey");
+    let judged = fixture.run("survey judge . --video 1Mbit/s --deadline 200ms");
+    for line in fixture.read("judged.txt").lines() {
+        assert!(judged.contains(line), "{line}\n{judged}");
     }
 }
 

@@ -212,6 +212,11 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
         Service::start(strace.current_dir(network.fixture.path("")))
     });
     network.all_flow();
+    for (_, name) in kinds.iter().filter(|_| hawser_io::HugePages::new().is_some()) {
+        eventually("a search for huge pages has ended", || {
+            network.fixture.read(name).matches("/proc/self/statm").count() >= 2
+        });
+    }
     for service in services.iter_mut().rev() {
         service.reload().unwrap();
         service.stop(Signal::TERM);
@@ -226,10 +231,10 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
             assert!(allowed.contains(call), "{name}: {call}({arguments}");
             let is_allowed = |family: &&str| arguments.starts_with(&format!("{family},"));
             assert!(call != "socket" || families.iter().any(is_allowed), "{name}: {arguments}");
-            let is_incident = arguments.contains(&format!("/{name}.state/incidents/"));
+            let is_of_state = kind == "endpoint" && arguments.contains(&format!("/{name}.state/"));
             // Under the unit, that file is in its `RuntimeDirectory`.
             let is_of_notes = kind == "endpoint" && arguments.contains("\"/dev/shm/hawser-notes-");
-            let may_write = (is_incident && setting("StateDirectory=").next().is_some())
+            let may_write = (is_of_state && setting("StateDirectory=").next().is_some())
                 || (is_of_notes && setting("RuntimeDirectory=").next().is_some());
             assert!(
                 call != "openat" || may_write || arguments.contains("O_RDONLY"),
@@ -237,18 +242,4 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
             );
         }
     }
-}
-
-/// A move can lose messages.
-#[test]
-fn nothing_moves_between_threads_unless_the_units_environment_says_so() {
-    let [unset, off, on] = [None, Some("0"), Some("1")].map(|value| {
-        let setting = value.map(|it| ("HAWSER_SPREAD_LOAD", it.to_owned()));
-        let (network, systemd) = Supervisor::start_in("endpoint", "console.toml", setting);
-        assert!(systemd.notification().starts_with("READY=1"));
-        (network, systemd)
-    });
-    let moves = |systemd: &Supervisor| systemd.find_thread("hawser-balance");
-    eventually("it spreads its load", || moves(&on.1).is_some());
-    assert_eq!([moves(&unset.1), moves(&off.1)], [None; 2]);
 }

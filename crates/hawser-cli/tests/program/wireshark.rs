@@ -145,11 +145,12 @@ fn the_specifications_datagrams_read_as_it_says() {
         whole("to-server", "stream 2, symbol 4294966796 (and 2 more)"),
         whole("to-client", "stream 2, symbol 4294966796 (and 2 more)"),
         whole("wrong-version", "WrongVersion, connection 4007, path 1"),
-        body(13, "source", "Unknown, connection 4007, path 1"),
+        body(15, "source", "Unknown, connection 4007, path 1"),
         body(5, "wait", "path 1: wait"),
         body(3, "receipt-status", "relay status, carrying"),
         body(11, "hop-receipt", "HopReceipt, connection 4007, path 1: 1 streams"),
-        body(12, "skipped", "Skipped, connection 4007, path 1: 1 packets"),
+        body(13, "trunk-receipt", "TrunkReceipt, connection 4007, path 1: 2 entries"),
+        body(12, "skipped", "Skipped, connection 4007, path 1: stream 2, source"),
     ]
     .into_iter()
     .unzip();

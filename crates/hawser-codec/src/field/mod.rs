@@ -15,7 +15,6 @@ mod x86;
 
 use std::sync::LazyLock;
 
-use crate::buffer::Buffer;
 use crate::coefficient;
 
 /// A factor, and the bytes that it multiplies.
@@ -63,13 +62,15 @@ pub fn inverse(a: u8) -> u8 {
     INVERSES[usize::from(a)]
 }
 
+type AddToSums = unsafe fn(&mut [&mut [u8]], &[&[u8]], &[u8]);
+
 /// One implementation of the dot product. Only kernels that this processor supports can be
 /// obtained.
 #[derive(Clone, Copy, Debug)]
 pub struct Kernel {
     name: &'static str,
     run: unsafe fn(&mut [u8], &[Term<'_>]),
-    run_many: unsafe fn(&mut [Buffer], &[&[u8]], &[u8]),
+    run_many: AddToSums,
     coefficients: unsafe fn(u16, &[u64], &mut [u8]),
 }
 
@@ -118,7 +119,7 @@ impl Kernel {
     /// Adds multiples of the same `terms` to many sums, and fetches each term only once. `factors` has the
     /// first sum's factor for each term, then the second's, and so on. Each sum is a whole number of cache
     /// lines, and no shorter than any term.
-    pub(crate) fn add_to_sums(self, sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+    pub(crate) fn add_to_sums(self, sums: &mut [&mut [u8]], terms: &[&[u8]], factors: &[u8]) {
         if !sums.is_empty() && !factors.is_empty() {
             // SAFETY: as for `add_terms`.
             unsafe { (self.run_many)(sums, terms, factors) }
@@ -134,7 +135,7 @@ fn coefficients(seed: u16, numbers: &[u64], factors: &mut [u8]) {
     }
 }
 
-fn scalar_many(sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+fn scalar_many(sums: &mut [&mut [u8]], terms: &[&[u8]], factors: &[u8]) {
     for (sum, factors) in sums.iter_mut().zip(factors.chunks(terms.len())) {
         factors.iter().zip(terms).for_each(|(&factor, term)| scalar(sum, &[(factor, term)]));
     }
@@ -232,7 +233,8 @@ mod tests {
             let run = |kernel: Kernel| {
                 let sum = |at| BufferPool::default().copy_of(&noise[at * len..][..len + at * 64]);
                 let mut bytes = Vec::from_iter((0..sums).map(sum));
-                kernel.add_to_sums(&mut bytes, &terms, &noise[len..][..sums * terms.len()]);
+                let mut slices = Vec::from_iter(bytes.iter_mut().map(|it| &mut it[..]));
+                kernel.add_to_sums(&mut slices, &terms, &noise[len..][..sums * terms.len()]);
                 Vec::from_iter(bytes.iter().map(|it| it.to_vec()))
             };
             let expected = run(Kernel::SCALAR);

@@ -4,7 +4,6 @@ use std::arch::aarch64::*;
 
 use super::vector::{self, Vector};
 use super::{Kernel, NIBBLE_PRODUCTS, Term};
-use crate::buffer::Buffer;
 
 /// The kernel, if this processor can run it.
 pub(super) fn kernel() -> Option<Kernel> {
@@ -23,7 +22,7 @@ fn neon(sum: &mut [u8], terms: &[Term<'_>]) {
 }
 
 #[target_feature(enable = "neon")]
-fn neon_many(sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+fn neon_many(sums: &mut [&mut [u8]], terms: &[&[u8]], factors: &[u8]) {
     // SAFETY: as above.
     unsafe { vector::add_to_sums::<Neon, 16, 20>(sums, terms, factors) }
 }

@@ -7,11 +7,12 @@
 use arrayvec::ArrayVec;
 
 use super::{Term, scalar};
-use crate::buffer::{Buffer, LINE};
 use crate::prefetch;
 
 /// The terms that [`add_to_sums`] prepares at a time. Their blocks must fit the L1 cache.
 const PASS: usize = 24;
+/// It fetches so many sums ahead.
+const AHEAD: usize = 2;
 
 /// The operations of one instruction set on vectors of `W` bytes.
 ///
@@ -95,7 +96,7 @@ unsafe fn add_block<V: Vector<W>, const W: usize, const N: usize>(
 /// prepares those once, and then adds them to every sum.
 #[inline(always)]
 pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
-    sums: &mut [Buffer],
+    sums: &mut [&mut [u8]],
     terms: &[&[u8]],
     factors: &[u8],
 ) {
@@ -103,6 +104,7 @@ pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
     let (count, block_len) = (sums.len(), N * W);
     // SAFETY: the caller vouches for the instruction set.
     unsafe {
+        sums.iter().take(AHEAD).for_each(|sum| prefetch(&sum[..len]));
         let mut blocks = ArrayVec::<[V::Operand; N], PASS>::new();
         for _ in 0..terms.len().min(PASS) {
             blocks.push([V::load(&[0; W]).operand(); N]);
@@ -112,17 +114,11 @@ pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
                 for (block, term) in blocks.iter_mut().zip(&terms[first..]) {
                     prepare::<V, W, N>(block, term.get(start..).unwrap_or_default());
                 }
-                // The next pass's blocks are fetched meanwhile, a few for each sum.
-                let next = terms.get(first + PASS..).filter(|next| !next.is_empty());
-                let (next, from) = next.map_or((terms, start + block_len), |next| (next, start));
-                let mut next = next[..next.len().min(PASS)].chunks(PASS.div_ceil(count));
-                for (sum, factors) in sums.iter_mut().zip(factors.chunks(terms.len())) {
-                    prefetch(&sum[start..sum.len().min(start + block_len)]);
-                    for term in next.next().unwrap_or_default() {
-                        for offset in (0..block_len).step_by(LINE) {
-                            term.get(from + offset).into_iter().for_each(prefetch);
-                        }
+                for (index, factors) in (0..count).zip(factors.chunks(terms.len())) {
+                    if let Some(later) = sums.get(index + AHEAD).filter(|_| start + first == 0) {
+                        prefetch(&later[..len]);
                     }
+                    let sum = &mut sums[index];
                     let mut totals = [V::load(&[0; W]); N];
                     for (block, &factor) in blocks.iter().zip(&factors[first..]) {
                         let factor = V::factor(factor);

@@ -4,7 +4,6 @@ use std::arch::x86_64::*;
 
 use super::vector::{self, Vector};
 use super::{Kernel, NIBBLE_PRODUCTS, Term, coefficients};
-use crate::buffer::Buffer;
 
 /// The kernels that this processor supports, fastest first.
 pub(super) fn kernels() -> impl Iterator<Item = Kernel> {
@@ -45,7 +44,7 @@ fn gfni_avx512(sum: &mut [u8], terms: &[Term<'_>]) {
 }
 
 #[target_feature(enable = "gfni,avx512f,avx512bw")]
-fn gfni_avx512_many(sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+fn gfni_avx512_many(sums: &mut [&mut [u8]], terms: &[&[u8]], factors: &[u8]) {
     // SAFETY: as above.
     unsafe { vector::add_to_sums::<Gfni512, 64, 10>(sums, terms, factors) }
 }
@@ -57,7 +56,7 @@ fn gfni_avx2(sum: &mut [u8], terms: &[Term<'_>]) {
 }
 
 #[target_feature(enable = "gfni,avx2")]
-fn gfni_avx2_many(sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+fn gfni_avx2_many(sums: &mut [&mut [u8]], terms: &[&[u8]], factors: &[u8]) {
     // SAFETY: as above.
     unsafe { vector::add_to_sums::<Avx2<Multiply>, 32, 10>(sums, terms, factors) }
 }
@@ -69,7 +68,7 @@ fn avx2(sum: &mut [u8], terms: &[Term<'_>]) {
 }
 
 #[target_feature(enable = "avx2")]
-fn avx2_many(sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+fn avx2_many(sums: &mut [&mut [u8]], terms: &[&[u8]], factors: &[u8]) {
     // SAFETY: as above.
     unsafe { vector::add_to_sums::<Avx2<Shuffle>, 32, 10>(sums, terms, factors) }
 }

@@ -56,6 +56,11 @@ impl Choice {
         choice
     }
 
+    /// The sources of a sum. No entry is marked.
+    pub fn of_sum(seeded: Selection, longest: usize) -> Self {
+        Self { seeded, longest, ..Self::default() }
+    }
+
     /// Whether a combination of its sources takes at most `room` bytes.
     pub fn fits(&self, room: usize) -> bool {
         SEED_LEN + self.seeded.wire_len() + self.longest <= room

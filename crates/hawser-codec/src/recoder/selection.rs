@@ -24,6 +24,10 @@ impl Selection {
         (self.span.end - self.span.start) as usize
     }
 
+    pub fn len(&self) -> usize {
+        self.members.count(self.span())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.span.is_empty()
     }

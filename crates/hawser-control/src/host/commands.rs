@@ -1,14 +1,14 @@
 //! Assignments and releases, from their start to their outcome.
 
-use hawser_wire::format::record::Verb as Request;
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::format::record::{DriveTerms, Grant, Verb as Request};
+use hawser_wire::{Group, PublicKey, Time, TimeDelta};
 
 use super::cranes::{Driver, Queued};
 use super::desks::Desk;
 use super::service::{Service, Step};
 use super::{Effect, Host};
 use crate::note::Verb;
-use crate::{Assignment, Cause, Date, Mode};
+use crate::{Assignment, Cause, Date, Mode, NOTE_DEADLINE};
 
 /// A command that is not confirmed after this long has failed. An assignment can then have no effect later.
 pub const COMMAND_WITHIN: TimeDelta = TimeDelta::from_secs(2);
@@ -25,6 +25,8 @@ pub struct Assign {
     pub crane: u16,
     /// What the desk is to do.
     pub mode: Mode,
+    /// The desk's route, if it is to control. With none, that is through this host.
+    pub direct: Option<Direct>,
     /// It fails if another desk drives the crane.
     pub if_free: bool,
     /// Its connection hears the crane just now.
@@ -37,6 +39,15 @@ pub struct Assign {
     pub fails_at: Time,
 }
 
+/// What a crane must know of a desk that is to drive it directly.
+#[derive(Clone, Copy, Debug)]
+pub struct Direct {
+    /// It must be a new one, which only this desk is given.
+    pub key: PublicKey,
+    /// See [`DriveTerms::distance`].
+    pub distance: TimeDelta,
+}
+
 /// Why a command has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Refusal {
@@ -46,6 +57,10 @@ pub enum Refusal {
     DeskUnheard,
     /// The host does not have the crane.
     CraneUnheard,
+    /// The desk drives directly, and the host's file does not allow that.
+    NotDirectHere,
+    /// The same, and the crane's does not.
+    NotDirect,
     /// This desk drives the crane.
     NotFree(u16),
     /// The same, and the caller may not change that desk.
@@ -91,6 +106,7 @@ impl Host {
             desk: number,
             crane: to,
             mode,
+            direct,
             if_free,
             hears_crane,
             operator,
@@ -111,14 +127,23 @@ impl Host {
         }
         let run =
             crane.run.filter(|_| hears_crane && !self.is_stopping).ok_or(Refusal::CraneUnheard)?;
-        let displaced = crane.driver.filter(|it| controls && it.desk != number);
-        match displaced {
-            Some(it) if if_free => return Err(Refusal::NotFree(it.desk)),
-            Some(it) if !may_displace(it.desk) => return Err(Refusal::MayNotDisplace(it.desk)),
-            _ => {}
+        let direct = direct.filter(|_| controls);
+        let version = desk.direct.unwrap_or_default();
+        if direct.is_some() && desk.direct.is_none() {
+            return Err(Refusal::NotDirectHere);
+        } else if direct.is_some() && crane.key.is_none() {
+            return Err(Refusal::NotDirect);
         }
-        let is_same =
-            |it: &Service| it.is_listed && (it.assignment.crane, it.assignment.mode) == (to, mode);
+        let is_displaced = |it: &Driver| controls && it.desk != number;
+        let [displaced, outbid] = [crane.driver, crane.offered].map(|it| it.filter(is_displaced));
+        match displaced.iter().chain(&outbid).find(|it| if_free || !may_displace(it.desk)) {
+            Some(it) if if_free => return Err(Refusal::NotFree(it.desk)),
+            Some(it) => return Err(Refusal::MayNotDisplace(it.desk)),
+            None => {}
+        }
+        let is_same = |Service { is_listed, assignment: it, .. }: &Service| {
+            *is_listed && (it.crane, it.mode, it.drives_directly()) == (to, mode, direct.is_some())
+        };
         let is_repeat = desk.service.as_ref().is_some_and(|it| it.is_confirmed && is_same(it));
         let is_under_way = desk.service.as_ref().is_some_and(|it| {
             !it.is_confirmed
@@ -130,6 +155,7 @@ impl Host {
         if controls {
             self.crane(to).commanded.advance(date);
         }
+        outbid.into_iter().for_each(|it| self.end_drive(it, Cause::Displaced));
         if is_under_way {
             self.desk(number).command.iter_mut().for_each(|it| it.ids.push(id));
         } else if is_repeat {
@@ -138,26 +164,39 @@ impl Host {
             self.request(to, Request::Repeat, number, grant);
             self.start(number, id, Verb::Repeat, (date, fails_at)).operator = operator;
         } else {
-            if let Some(Driver { desk, grant, .. }) = displaced
-                && self.service(desk).is_some_and(|it| it.assignment.grant == grant)
-            {
-                self.end_control(desk, Cause::Displaced);
+            // A direct drive takes round trips to begin, so the last driver goes on meanwhile.
+            if let Some(driver) = displaced.filter(|_| direct.is_none()) {
+                self.end_drive(driver, Cause::Displaced);
             }
+            let grant = self.new_grant(to);
             if let Some(former) = self.cut(number, Cause::Displaced) {
                 self.revoke(number, &former.assignment, Cause::Displaced);
             }
-            self.last_grant = self.last_grant.wrapping_add(1);
-            let assignment =
-                Assignment { grant: self.last_grant, crane: to, name, run, mode, operator };
-            self.grant(number, assignment);
+            let is_direct = direct.is_some();
+            let assignment = Assignment { grant, crane: to, name, run, mode, is_direct, operator };
+            // The crane's word on the commit needs time too.
+            let until = fails_at - NOTE_DEADLINE;
+            let terms =
+                direct.map(|Direct { key, distance }| DriveTerms { key, version, distance, until });
+            self.grant(number, assignment, terms);
             self.start(number, id, Verb::Assign, (date, fails_at));
         }
         self.follow(now, number);
         Ok(())
     }
 
+    /// A direct drive's connection is named by the low bits of its grant, and runs beside the last one for a moment.
+    fn new_grant(&mut self, crane: u16) -> Grant {
+        let last = self.crane(crane).driver.map(|it| it.grant % Grant::from(Group::SIZE));
+        self.last_grant = self.last_grant.wrapping_add(1);
+        if last == Some(self.last_grant % Grant::from(Group::SIZE)) {
+            return self.new_grant(crane);
+        }
+        self.last_grant
+    }
+
     /// The request and the new epochs leave together, so that the record costs the change no round trip.
-    fn grant(&mut self, desk: u16, assignment: Assignment) {
+    fn grant(&mut self, desk: u16, assignment: Assignment, terms: Option<DriveTerms>) {
         let Assignment { crane, grant, mode, .. } = assignment;
         // It takes the place of the desk's last grant there, whatever a check that is under way will say of that.
         if let Some(former) = self.desks[&desk]
@@ -167,14 +206,17 @@ impl Host {
         {
             self.revoke(desk, &former, Cause::Displaced);
         }
-        self.request(
-            crane,
-            if mode == Mode::Control { Request::Control } else { Request::Watch },
-            desk,
-            grant,
-        );
-        if mode == Mode::Control {
-            self.crane(crane).driver = Some(Driver { desk, grant, ticket: 0 });
+        let driver = Some(Driver { desk, grant, ticket: 0, direct: terms.map(|it| it.version) });
+        match (mode, terms) {
+            (Mode::Watch, _) => self.request(crane, Request::Watch, desk, grant),
+            (Mode::Control, None) => {
+                self.request(crane, Request::Control, desk, grant);
+                self.crane(crane).driver = driver;
+            }
+            (Mode::Control, Some(_)) => {
+                self.request(crane, Request::Offer, desk, grant);
+                (self.crane(crane).offered, self.crane(crane).terms) = (driver, terms);
+            }
         }
         self.begin(desk, Service::new(assignment, Cause::Assigned));
     }
@@ -200,7 +242,7 @@ impl Host {
         }
         self.desk(number).commanded.advance(date);
         self.end(number, Cause::Released);
-        let driven = Vec::from_iter(driven.iter().map(|it| self.drive_of(it.0, it.1.grant)));
+        let driven = Vec::from_iter(driven.iter().map(|it| self.drive_of(it.0, it.1)));
         for assignment in driven.iter().chain(&claimed) {
             if self.desks[&number].end_of(assignment.grant).is_none_or(|it| !it.at_crane) {
                 self.revoke(number, assignment, Cause::Released);

@@ -3,8 +3,10 @@
 //! A host may still believe in a session that its crane has long left. So it concludes nothing about a grant from an
 //! answer that it has already: it asks, and only a crane that is still its own answers.
 
-use hawser_wire::format::record::{Answer, Grant, MAX_REQUESTS, Question, Request, Verb};
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::format::record::{
+    Answer, DriveTerms, Grant, MAX_REQUESTS, Question, Request, Verb,
+};
+use hawser_wire::{PublicKey, Time, TimeDelta};
 
 use super::service::Service;
 use super::{Effect, Host};
@@ -18,6 +20,13 @@ pub(super) struct Crane {
     pub run: Option<u64>,
     /// Its driver, once it has carried out all requests.
     pub driver: Option<Driver>,
+    /// The desk that takes that one's place if it connects in time, and on which terms.
+    pub offered: Option<Driver>,
+    pub terms: Option<DriveTerms>,
+    /// See [`Answer::key`].
+    pub key: Option<PublicKey>,
+    /// It repeats its answer until it gets another question.
+    has_news: bool,
     /// When the last command was given that has given control of it.
     pub commanded: Date,
     /// It has yet to accept its newest epochs, so it may still deliver an earlier desk's commands.
@@ -35,6 +44,8 @@ pub(super) struct Driver {
     pub grant: Grant,
     /// Only a claim that has seen this ticket can show that the desk does not have the grant.
     pub ticket: u64,
+    /// See [`Answer::direct`].
+    pub direct: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,7 +73,9 @@ impl Crane {
 
     fn has_question(&self) -> bool {
         self.asked.is_none()
-            && (self.run.is_none() || self.queued.iter().any(|it| self.may_ask(it)))
+            && (self.run.is_none()
+                || self.has_news
+                || self.queued.iter().any(|it| self.may_ask(it)))
     }
 }
 
@@ -79,8 +92,7 @@ impl Host {
             if let Some(Service { assignment, .. }) = self.leave(desk, Cause::CraneGone)
                 && !self.is_stopping
             {
-                // Nobody may be left to ask the crane.
-                self.desk(desk).note_end((number, assignment.grant), Cause::CraneGone, true);
+                self.desk(desk).note_end((number, assignment.grant), Cause::CraneGone, false);
             }
             self.publish(desk);
         }
@@ -97,6 +109,7 @@ impl Host {
             self.desks.values_mut().for_each(|it| it.ended.retain(lasts));
             let crane = self.crane(number);
             (crane.run, crane.driver, crane.asked, crane.queued) = Default::default();
+            (crane.offered, crane.terms, crane.has_news) = Default::default();
             self.offer_question(number);
         }
     }
@@ -127,35 +140,42 @@ impl Host {
             if fits { &mut asked } else { &mut crane.queued }.push(request);
         }
         let requests = asked.iter().map(|&Queued { verb, desk, grant, .. }| {
-            let is_dated = matches!(verb, Verb::Control | Verb::Repeat);
+            let is_dated = matches!(verb, Verb::Control | Verb::Offer | Verb::Repeat);
             let age = if is_dated { now - crane.commanded.given.latest } else { TimeDelta::ZERO };
             Request { verb, desk, grant, age }
         });
         let requests = requests.collect();
-        (crane.number, crane.asked) = (crane.number + 1, Some(asked));
-        Some(Question { number: crane.number, keeps_driver: false, requests })
+        let is_offer = |it: &Queued| {
+            crane.offered.is_some_and(|own| (it.verb, it.grant) == (Verb::Offer, own.grant))
+        };
+        // An earlier offer in the same question gets the same terms, and the later one voids it at once.
+        let terms = crane.terms.filter(|_| asked.iter().any(is_offer));
+        (crane.number, crane.asked, crane.has_news) = (crane.number + 1, Some(asked), false);
+        Some(Question { number: crane.number, terms, requests })
     }
 
-    /// Takes in an answer of the present session. It may be repeated, and then shows if the crane has lost its driver.
+    /// Takes in an answer of the present session. It may be repeated, and then shows that the crane's driver has changed.
     pub fn handle_answer(&mut self, now: Time, number: u16, answer: Answer) {
         let Some(crane) = self.cranes.get_mut(&number).filter(|it| it.number == answer.number)
         else {
             return;
         };
         let asked = crane.asked.take().unwrap_or_default();
+        (crane.key, crane.has_news) = (answer.key, answer.changes > 0);
         if crane.run.replace(answer.run).is_none() {
             return self.read_record(now, number, answer);
         }
+        if let Some(new) = crane.offered.take_if(|it| answer.driver == Some((it.desk, it.grant))) {
+            self.note_commit(now, number, new);
+        }
+        let crane = self.crane(number);
         let is_granting =
             |grant| crane.queued.iter().any(|it| (it.verb, it.grant) == (Verb::Control, grant));
-        if let Some(Driver { desk, grant, .. }) = crane.driver
-            && answer.driver != Some((desk, grant))
-            && !is_granting(grant)
-        {
+        let is_gone =
+            |it: &Driver| answer.driver != Some((it.desk, it.grant)) && !is_granting(it.grant);
+        if let Some(driver) = crane.driver.filter(is_gone) {
             crane.driver = None;
-            if self.service(desk).is_some_and(|it| it.assignment.grant == grant) {
-                self.end_control(desk, Cause::CraneGone);
-            }
+            self.end_drive(driver, Cause::CraneGone);
         }
         for (place, request) in asked.into_iter().enumerate() {
             if self.desks.contains_key(&request.desk) {
@@ -166,6 +186,26 @@ impl Host {
         self.offer_question(number);
     }
 
+    /// The crane obeys the desk that it was offered to. From here on its command cannot fail.
+    fn note_commit(&mut self, now: Time, number: u16, new: Driver) {
+        if let Some(last) = self.crane(number).driver.replace(new) {
+            self.end_drive(last, Cause::Displaced);
+        }
+        self.check_driver(number);
+        if self.assignment(new.desk).is_some_and(|it| it.grant == new.grant) {
+            self.desk(new.desk).service.iter_mut().for_each(|it| it.is_confirmed = true);
+            self.mark_listed(new.desk);
+        }
+        self.follow(now, new.desk);
+    }
+
+    /// See [`end_control`](Self::end_control). It does nothing unless the host serves this drive.
+    pub(super) fn end_drive(&mut self, Driver { desk, grant, .. }: Driver, cause: Cause) {
+        if self.assignment(desk).is_some_and(|it| it.grant == grant) {
+            self.end_control(desk, cause);
+        }
+    }
+
     /// Takes in the first answer of a session.
     fn read_record(&mut self, now: Time, number: u16, answer: Answer) {
         answer.age.into_iter().for_each(|age| {
@@ -173,7 +213,7 @@ impl Host {
         });
         if let Some((desk, grant)) = answer.driver {
             let ticket = if self.desks.contains_key(&desk) { self.probe(desk) } else { 0 };
-            self.crane(number).driver = Some(Driver { desk, grant, ticket });
+            self.crane(number).driver = Some(Driver { desk, grant, ticket, direct: answer.direct });
             self.check_driver(number);
             // This answer is as new as one to a check could be, and the driver should not wait for that.
             self.serve(number, desk, grant);
@@ -186,12 +226,14 @@ impl Host {
 
     /// A desk drives only while this host's file allows that.
     pub(super) fn check_driver(&mut self, number: u16) {
-        let Some(Driver { desk, grant, .. }) = self.crane(number).driver else { return };
-        if self.desks.get(&desk).map_or(!self.is_loading, |it| !it.may_control) && !self.is_stopping
-        {
-            if self.service(desk).is_some_and(|it| it.assignment.grant == grant) {
-                self.end_control(desk, Cause::Reloaded);
-            }
+        let Some(driver @ Driver { desk, grant, direct, .. }) = self.crane(number).driver else {
+            return;
+        };
+        let forbids = |it: &super::Desk| {
+            !it.may_control || direct.is_some_and(|own| it.direct.is_none_or(|least| own < least))
+        };
+        if self.desks.get(&desk).map_or(!self.is_loading, forbids) && !self.is_stopping {
+            self.end_drive(driver, Cause::Reloaded);
             self.request(number, Verb::Demote, desk, grant);
         }
     }
@@ -199,7 +241,7 @@ impl Host {
     fn handle_result(&mut self, number: u16, request: Queued, is_listed: bool) {
         let Queued { verb, desk, grant, .. } = request;
         match (verb, is_listed) {
-            (Verb::Watch | Verb::Control, true)
+            (Verb::Watch | Verb::Control | Verb::Offer, true)
                 if self.assignment(desk).is_some_and(|it| it.grant == grant) =>
             {
                 self.mark_listed(desk)
@@ -253,10 +295,11 @@ impl Host {
             crane.queued.push(Queued { verb, desk, grant, is_of_driver });
         }
         crane.driver.take_if(|it| match verb {
-            Verb::Watch => it.desk == desk,
+            Verb::Watch | Verb::Offer => it.desk == desk,
             Verb::Demote | Verb::End => is_of_driver,
             Verb::Control | Verb::Repeat | Verb::Check | Verb::Restore => false,
         });
+        crane.offered.take_if(|it| it.grant == grant && matches!(verb, Verb::Demote | Verb::End));
         self.offer_question(number);
     }
 
@@ -277,9 +320,22 @@ impl Host {
 
     /// The desks that it serves with this crane, or has until the crane's last session.
     pub fn desks_of(&self, crane: u16) -> Vec<u16> {
-        let has_it =
-            |desk: &u16| self.service(*desk).is_some_and(|it| it.assignment.crane == crane);
-        self.desks.keys().copied().filter(has_it).collect()
+        let has_it = |it: &Service| it.assignment.crane == crane;
+        self.desks
+            .iter()
+            .filter(|it| it.1.service.as_ref().is_some_and(has_it))
+            .map(|it| *it.0)
+            .collect()
+    }
+
+    /// The crane's key in direct drives, as it has last said.
+    pub fn key_of(&self, crane: u16) -> Option<PublicKey> {
+        self.cranes.get(&crane)?.key
+    }
+
+    /// Whether it knows of a desk that drives this crane.
+    pub fn has_driver(&self, crane: u16) -> bool {
+        self.cranes.get(&crane).is_some_and(|it| it.driver.is_some())
     }
 
     /// Each crane that has a driver, and that desk.

@@ -7,6 +7,7 @@ use hawser_wire::Time;
 use hawser_wire::format::record::{Grant, Verb};
 
 use super::commands::Command;
+use super::cranes::Driver;
 use super::service::{Service, Step};
 use super::{Effect, Host};
 use crate::note::{self, Age, Ended, Terms};
@@ -18,6 +19,8 @@ const MOST_ENDED: usize = 4;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Desk {
     pub may_control: bool,
+    /// It may drive directly, with tokens of this version.
+    pub direct: Option<u32>,
     pub is_heard: bool,
     /// Its last. It may be of an earlier session, and has then seen no ticket.
     pub claim: Option<Claim>,
@@ -38,11 +41,11 @@ pub(super) struct Desk {
 /// What a host can say of a desk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {
-    /// Its crane, if this host has that, or if it waits for one of this host's file and no other host serves it.
+    /// Its crane, if this host has that. Or one of this host's file that it drives directly, or waits for.
     pub assignment: Option<Assignment>,
     /// The desk has said so since the last change, and since it was last out of reach.
     pub is_confirmed: bool,
-    /// This host joins it to the crane's present session.
+    /// This host joins it to the crane's present session, or it has last said that it hears its crane directly.
     pub is_served: bool,
 }
 
@@ -118,8 +121,10 @@ impl Desk {
 
 impl Host {
     /// Adds a desk, or changes what it may do.
-    pub fn add_desk(&mut self, number: u16, may_control: bool) {
-        self.desks.entry(number).or_default().may_control = may_control;
+    /// With `direct` it may drive directly, but not under an earlier [version](crate::DriveTerms::version).
+    pub fn add_desk(&mut self, number: u16, may_control: bool, direct: Option<u32>) {
+        let desk = self.desks.entry(number).or_default();
+        (desk.may_control, desk.direct) = (may_control, direct);
         self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
     }
 
@@ -127,6 +132,7 @@ impl Host {
     pub fn remove_desk(&mut self, number: u16) {
         self.end_desk_session(number);
         self.desks.remove(&number);
+        self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
     }
 
     /// The desk has stopped or restarted, or a reload has ended its connection.
@@ -134,10 +140,11 @@ impl Host {
         let Some(desk) = self.desks.get_mut(&number) else { return };
         desk.is_heard = false;
         desk.claim.iter_mut().for_each(|it| (it.number, it.seen, it.is_here) = (0, 0, false));
-        // Unless the crane is here, the desk may be with another host by now.
+        // Unless the crane is here, the desk may be with another host by now. A direct drive needs no session with a host.
+        let needs_it = |it: &Service| it.is_listed && !it.assignment.drives_directly();
         match self
             .service(number)
-            .is_some_and(|it| !it.is_confirmed || (it.is_listed && !self.is_stopping))
+            .is_some_and(|it| !it.is_confirmed || (needs_it(it) && !self.is_stopping))
         {
             true => self.end(number, Cause::DeskGone),
             false => _ = self.leave(number, Cause::DeskGone),
@@ -242,8 +249,11 @@ impl Host {
             let is_served =
                 desk.service.as_ref().is_some_and(|it| it.assignment.grant == driver.grant);
             let claim = desk.claim_since(driver.ticket).filter(|_| !is_served);
-            let has_left = claim
-                .is_some_and(|it| it.holding.assignment.iter().all(|it| it.grant != driver.grant));
+            // Only the host that has made a grant can confirm it.
+            let has_left = claim.is_some_and(|Claim { holding, .. }| {
+                !holding.is_confirmed
+                    || holding.assignment.iter().all(|it| it.grant != driver.grant)
+            });
             if has_left || desk.end_of(driver.grant).is_some() {
                 self.desk(number).note_end((crane, driver.grant), Cause::DeskGone, false);
                 self.request(crane, Verb::End, number, driver.grant);
@@ -341,25 +351,36 @@ impl Host {
         let is_waiting = |it: &&Assignment| {
             let is_unserved = desk.claim.as_ref().is_some_and(|it| !it.holding.is_served);
             is_heard
-                && is_unserved
+                && (is_unserved || it.drives_directly())
                 && self.cranes.get(&it.crane).is_some_and(|crane| crane.name == it.name)
         };
         let (assignment, is_confirmed) = match (&desk.service, desk.claimed().filter(is_waiting)) {
             (Some(it), _) => (Some(it.assignment.clone()), is_current && it.step == Step::Done),
             (None, Some(claimed)) => (Some(claimed.clone()), is_current),
             (None, None) => {
-                (self.driven_by(number).first().map(|it| self.drive_of(it.0, it.1.grant)), false)
+                (self.driven_by(number).first().map(|it| self.drive_of(it.0, it.1)), false)
             }
         };
-        let is_served = desk.service.as_ref().is_some_and(|it| it.is_listed);
+        let is_served = match assignment.as_ref().is_some_and(Assignment::drives_directly) {
+            true => desk.claim.as_ref().is_none_or(|it| it.holding.is_served),
+            false => desk.service.as_ref().is_some_and(|it| it.is_listed),
+        };
         Some(Listing { assignment, is_confirmed, is_served })
     }
 
     /// A drive that the host knows only from the crane's record.
-    pub(super) fn drive_of(&self, crane: u16, grant: Grant) -> Assignment {
+    pub(super) fn drive_of(&self, crane: u16, Driver { grant, direct, .. }: Driver) -> Assignment {
         let (name, run) =
             (self.cranes[&crane].name.clone(), self.cranes[&crane].run.unwrap_or_default());
-        Assignment { grant, crane, name, run, mode: Mode::Control, operator: None }
+        Assignment {
+            grant,
+            crane,
+            name,
+            run,
+            mode: Mode::Control,
+            is_direct: direct.is_some(),
+            operator: None,
+        }
     }
 }
 

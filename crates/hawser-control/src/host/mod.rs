@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hawser_wire::format::record::Grant;
 
-pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Refusal};
+pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Direct, Refusal};
 use self::cranes::Crane;
 use self::desks::Desk;
 pub use self::desks::Listing;
@@ -48,6 +48,8 @@ pub enum Effect {
     Show { desk: u16, crane: u16 },
     /// Give the desk nothing more. With a `cause`, end its epochs too.
     Hide { desk: u16, cause: Option<Cause> },
+    /// The crane's [copier](Host::copier) may have changed.
+    Copy { crane: u16 },
     /// The desk has this at this host from now on. It `is_new` if its streams have just begun.
     Changed { desk: u16, assignment: Option<Assignment>, cause: Cause, is_new: bool },
     /// Send the crane its [question](Host::question).

@@ -2,6 +2,8 @@
 //!
 //! Each step waits for the one before, so two desks never overlap at a crane, and a desk writes nothing for a crane
 //! before that obeys it. They are the same for a new assignment and for one that follows its crane.
+//!
+//! A direct driver's service joins nothing. It brings the desk its grant, and tells it which host has the crane.
 
 use hawser_wire::Time;
 use hawser_wire::format::record::{Grant, Verb};
@@ -52,7 +54,21 @@ impl Host {
 
     /// The crane whose streams the desk gets, so that a stream which a reload brings can join them.
     pub fn shown(&self, desk: u16) -> Option<&Assignment> {
-        self.service(desk).filter(|it| it.step >= Step::Shown).map(|it| &it.assignment)
+        let shown = self.service(desk).filter(|it| it.step >= Step::Shown);
+        shown.map(|it| &it.assignment).filter(|it| !it.drives_directly())
+    }
+
+    /// The desk that is about to drive a crane directly, or else does. The crane's streams may come from that desk.
+    pub fn copier(&self, crane: u16) -> Option<u16> {
+        let own = self.cranes.get(&crane)?;
+        let is_served = |desk, grant| {
+            self.assignment(desk).is_some_and(|it| it.grant == grant && it.drives_directly())
+        };
+        [own.offered, own.driver]
+            .into_iter()
+            .flatten()
+            .find(|it| is_served(it.desk, it.grant))
+            .map(|it| it.desk)
     }
 
     /// The crane whose newest epochs are this desk's.
@@ -74,9 +90,11 @@ impl Host {
 
     /// Starts at the first step.
     pub(super) fn begin(&mut self, desk: u16, mut service: Service) {
-        let Assignment { crane, mode, .. } = service.assignment;
-        (service.step, service.drives) = (Step::Crane, mode == Mode::Control);
-        self.effects.push_back(Effect::Hide { desk, cause: None });
+        let Assignment { crane, mode, is_direct, .. } = service.assignment;
+        (service.step, service.drives) = (Step::Crane, mode == Mode::Control && !is_direct);
+        let cause = service.assignment.drives_directly().then_some(Cause::Assigned);
+        self.effects.push_back(Effect::Hide { desk, cause });
+        self.effects.extend(cause.map(|_| Effect::Copy { crane }));
         if service.drives {
             self.renew(crane, desk, false);
         }
@@ -99,7 +117,8 @@ impl Host {
         if self.service(desk).is_some_and(|it| it.is_listed) {
             return;
         }
-        let mut cause = Cause::Followed;
+        let has_lost_drive = self.service(desk).filter(|it| it.step == Step::Crane);
+        let mut cause = has_lost_drive.map_or(Cause::Followed, |it| it.cause);
         if assignment.mode == Mode::Watch {
             if self.cranes[&crane].is_driven_by(grant) {
                 self.request(crane, Verb::Demote, desk, grant);
@@ -138,10 +157,14 @@ impl Host {
     /// Takes each step that has become possible.
     pub(super) fn advance(&mut self, desk: u16) {
         let Some(own) = self.desks.get_mut(&desk) else { return };
+        let is_idle = own.claimed().is_none_or(|it| it.mode == Mode::Watch);
         let Some(service) = &mut own.service else { return };
         let crane = service.assignment.crane;
+        let is_direct = service.assignment.drives_directly();
+        // A desk calls its crane while the offer is on its way there, unless it would leave another host's drive for that.
+        let calls_early = is_direct && !service.is_confirmed && is_idle;
         if service.step == Step::Crane
-            && service.is_listed
+            && (service.is_listed || calls_early)
             && !(service.drives && self.cranes[&crane].is_renewing)
         {
             self.effects.extend(service.drives.then_some(Effect::Obey { crane, desk }));
@@ -149,10 +172,11 @@ impl Host {
         }
         let claim = own.claim.as_ref().filter(|it| it.is_here && Some(it.seen) >= service.began);
         if service.step == Step::Desk && claim.is_some() {
-            self.effects.push_back(Effect::Show { desk, crane });
-            service.step = Step::Shown;
+            self.effects.extend((!is_direct).then_some(Effect::Show { desk, crane }));
+            service.step = if is_direct { Step::Streams } else { Step::Shown };
         }
-        if service.step == Step::Streams && claim.is_some_and(|it| it.is_ready) {
+        let is_committed = service.is_confirmed || !is_direct;
+        if service.step == Step::Streams && is_committed && claim.is_some_and(|it| it.is_ready) {
             (service.step, service.is_confirmed) = (Step::Done, true);
             let (assignment, cause) = (Some(service.assignment.clone()), service.cause);
             self.effects.push_back(Effect::Changed { desk, assignment, cause, is_new: true });
@@ -163,7 +187,12 @@ impl Host {
     pub(super) fn suspend(&mut self, desk: u16) {
         match self.service(desk) {
             Some(it) if !it.is_confirmed => self.end(desk, Cause::CraneGone),
-            Some(it) if it.step == Step::Crane => _ = self.leave(desk, Cause::CraneGone),
+            // A direct driver that has just lost control must still hear of that.
+            Some(it)
+                if it.step == Step::Crane && !(it.assignment.is_direct && it.began.is_some()) =>
+            {
+                _ = self.leave(desk, Cause::CraneGone)
+            }
             _ => {
                 self.stop_commands(desk, false);
                 self.desk(desk).service.iter_mut().for_each(|it| it.is_listed = false);
@@ -189,8 +218,16 @@ impl Host {
             self.interrupt(desk, Refusal::Ended(cause));
             let service = self.desk(desk).service.as_mut().expect("it was found above");
             (service.assignment.mode, service.cause) = (Mode::Watch, cause);
+            // A direct driver has had no streams from this host. It gets them as any watcher does, on the crane's word.
+            let is_direct = service.assignment.is_direct;
+            if is_direct {
+                (service.step, service.is_listed) = (Step::Crane, false);
+            }
             let assignment = Some(service.assignment.clone());
             self.effects.push_back(Effect::Changed { desk, assignment, cause, is_new: false });
+            if is_direct {
+                self.request(crane, Verb::Check, desk, grant);
+            }
         }
         self.publish(desk);
     }
@@ -227,6 +264,8 @@ impl Host {
     }
 
     fn stop_commands(&mut self, desk: u16, runs_out: bool) {
+        let direct = self.assignment(desk).filter(|it| it.drives_directly());
+        self.effects.extend(direct.map(|it| Effect::Copy { crane: it.crane }));
         if let Some(service) = self.desk(desk).service.as_mut().filter(|it| it.drives) {
             service.drives = false;
             let crane = service.assignment.crane;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_wire::{Time, TimeDelta};
 
-use super::world::{Crane, Fault};
+use super::world::{Crane, DEADLINE, Fault};
 use crate::{CommandId, Desk, Grant, Mode, NOTE_DEADLINE, SessionStart};
 
 /// Commands that are closer than this may count in either order.
@@ -17,8 +17,13 @@ pub struct Judge {
     /// Each crane's last driver, and all that any has had.
     drivers: BTreeMap<usize, Grant>,
     have_driven: BTreeSet<Grant>,
+    /// Each crane's grants for control, in the order in which their commands began, and those before a confirmed one.
+    granted: Vec<(u16, Grant)>,
+    outdated: BTreeSet<Grant>,
     /// These must not drive, and why.
     ended: BTreeMap<Grant, &'static str>,
+    /// The desk that has written under each grant, and the deadline of its last command.
+    written: BTreeMap<Grant, (u16, Time)>,
     /// By desk, each confirmed assignment that nothing has had a right to end.
     owed: BTreeMap<u16, (u16, Mode)>,
     /// When the last confirmed assignment of each desk was given, and the last that gave control of each crane.
@@ -37,6 +42,8 @@ struct Command {
     grant: Option<Grant>,
     /// The drive that the desk had at its start.
     had: Option<Grant>,
+    /// Those that it had left before.
+    former: Vec<Grant>,
     /// It is for a grant that it has not made.
     is_repeat: bool,
     /// Something has happened since its start that may undo it.
@@ -70,12 +77,16 @@ impl Judge {
         let keys = to.map(|_| (false, desk)).into_iter().chain(takes.map(|it| (true, it)));
         let is_old = keys.filter_map(|it| self.dates.get(&it)).any(|&it| given + SAME_TIME < it);
         let had = own.assignment().filter(|it| it.mode == Mode::Control).map(|it| it.grant);
+        let written = self.written.iter().filter(|it| it.1.0 == desk && Some(*it.0) != had);
+        let former = written.map(|it| *it.0).collect();
         let is_repeat = self.waiting.values().any(|it| it.grant == grant)
             || own.assignment().map(|it| it.grant) == grant
             || grant.is_some_and(|it| self.have_driven.contains(&it));
+        let control = to.filter(|it| it.1 == Mode::Control).map(|it| it.0);
+        self.granted.extend(control.zip(grant));
         self.waiting.insert(
             id,
-            Command { host, desk, to, given, grant, had, is_repeat, is_disturbed, is_old },
+            Command { host, desk, to, given, grant, had, former, is_repeat, is_disturbed, is_old },
         );
     }
 
@@ -99,6 +110,10 @@ impl Judge {
                     mode == Mode::Watch || has_driven,
                     "it was confirmed without the crane's word",
                 );
+                let own =
+                    self.granted.iter().position(|it| Some(*it) == grant.map(|it| (crane, it)));
+                let earlier = self.granted[..own.unwrap_or(0)].iter().filter(|it| it.0 == crane);
+                self.outdated.extend(earlier.map(|it| it.1));
                 let keys = [Some((false, desk)), (mode == Mode::Control).then_some((true, crane))];
                 for key in keys.into_iter().flatten().filter(|_| !command.is_disturbed) {
                     self.dates.insert(key, given);
@@ -119,28 +134,22 @@ impl Judge {
                     !drives || command.is_disturbed,
                     "a release was confirmed without the crane's word",
                 );
+                let mut obeyed = cranes.iter().filter_map(|it| Some(it.record.driver()?.1));
+                self.demand(
+                    !obeyed
+                        .any(|it| command.former.contains(&it) && self.now <= self.written[&it].1),
+                    "a former crane can deliver a command after a confirmed release",
+                );
                 self.ended.extend(had.map(|it| (it, "a command has followed a confirmed release")));
             }
             _ => {}
         }
     }
 
-    pub fn note_fault(&mut self, fault: Fault, cranes: &[Crane]) {
+    pub fn note_fault(&mut self, fault: Fault) {
         let ends_drive = match fault {
-            Fault::Session { crane, start, keeps_driver, .. } => {
-                let ends = start == SessionStart::Afresh
-                    || (start == SessionStart::Taken && !keeps_driver);
-                // A take whose host has not spoken yet may have been a plain one.
-                let is_in_doubt = cranes[usize::from(crane)].record.driver().is_none();
-                if ends || is_in_doubt {
-                    self.owed
-                        .values_mut()
-                        .filter(|it| it.0 == crane)
-                        .for_each(|it| it.1 = Mode::Watch);
-                }
-                ends.then_some(crane)
-            }
-            Fault::Unlisted(crane) => {
+            Fault::Session { start: SessionStart::Continued, .. } => None,
+            Fault::Session { crane, .. } | Fault::Unlisted(crane) => {
                 self.owed.values_mut().filter(|it| it.0 == crane).for_each(|it| it.1 = Mode::Watch);
                 Some(crane)
             }
@@ -158,11 +167,6 @@ impl Judge {
                 if self.waiting.extract_if(.., |_, it| it.host == host).count() > 0 {
                     self.in_doubt_until = self.now + NOTE_DEADLINE;
                 }
-                let is_in_doubt = |crane: u16| cranes[usize::from(crane)].record.driver().is_none();
-                self.owed
-                    .values_mut()
-                    .filter(|it| is_in_doubt(it.0))
-                    .for_each(|it| it.1 = Mode::Watch);
                 None
             }
             Fault::LinkDown { .. } | Fault::TimePasses => None,
@@ -173,8 +177,18 @@ impl Judge {
             .extend(driver.map(|&it| (it, "a drive has outlasted a take, a release or a restart")));
     }
 
-    /// Call it after each action, with the crane and the grant of each desk that drives.
-    pub fn look(&mut self, cranes: &[Crane], drives: &[(u16, (u16, Grant))]) {
+    /// The caller of a direct assignment that fails is held until its offer is void, so only a later command forbids this.
+    pub fn note_commit(&mut self, grant: Grant) {
+        self.demand(!self.have_driven.contains(&grant), "a grant has committed twice");
+        self.demand(!self.outdated.contains(&grant), "a grant has committed over a later command");
+    }
+
+    /// Call it after each action, with the crane and the grant of each desk that drives, and a bit for each direct desk.
+    pub fn look(&mut self, cranes: &[Crane], drives: &[(u16, (u16, Grant))], direct: u8) {
+        let mut owed =
+            self.owed.iter().filter(|it| it.1.1 == Mode::Control && direct >> it.0 & 1 == 1);
+        let all_drive = owed.all(|(desk, _)| drives.iter().any(|it| it.0 == *desk));
+        self.demand(all_drive, "a direct drive has had a gap");
         for (index, crane) in cranes.iter().enumerate() {
             if let Some((_, grant)) = crane.record.driver()
                 && self.drivers.insert(index, grant) != Some(grant)
@@ -187,6 +201,7 @@ impl Judge {
             let is_driver = cranes[usize::from(crane)].record.driver() == Some((desk, grant));
             self.demand(is_driver, "a crane obeys a desk that is not its driver");
             self.breach = self.breach.or(self.ended.get(&grant).copied());
+            self.written.insert(grant, (desk, self.now + DEADLINE));
         }
     }
 

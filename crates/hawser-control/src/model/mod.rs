@@ -11,7 +11,7 @@ mod world;
 use stateright::{Checker, Model, Property};
 
 use self::world::{Action, Fault, World};
-use crate::SessionStart::{Continued, Taken};
+use crate::SessionStart::Continued;
 
 /// So many commands, faults and stalls come, each at any time. Otherwise the wires take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -96,26 +96,26 @@ fn check(world: World, [commands, faults, stalls]: [u8; 3]) {
 
 #[test]
 fn a_drive_holds_through_any_fault_and_any_command() {
-    check(World::new(1, 2, true), [1, 1, 0]);
+    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 0]));
 }
 
 #[test]
 fn a_drive_holds_through_any_two_faults() {
-    check(World::new(1, 1, true), [0, 2, 1]);
+    (0..2).for_each(|direct| check(World::new(1, (1, direct), true), [0, 2, 1]));
 }
 
 #[test]
 fn a_first_assignment_holds_through_any_fault() {
-    check(World::new(1, 1, false), [1, 1, 1]);
+    (0..2).for_each(|direct| check(World::new(1, (1, direct), false), [1, 1, 1]));
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn larger_bounds_hold() {
-    check(World::new(1, 2, true), [1, 1, 1]);
-    check(World::new(1, 1, true), [1, 1, 2]);
-    check(World::new(1, 1, true), [1, 2, 0]);
-    check(World::new(1, 1, true), [2, 1, 0]);
+    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 1]));
+    for bounds in [[1, 1, 2], [1, 2, 0], [2, 1, 0]] {
+        (0..2).for_each(|direct| check(World::new(1, (1, direct), true), bounds));
+    }
 }
 
 fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
@@ -130,9 +130,7 @@ fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
         }
         // Most faults end a drive, and then no desk has anything to follow.
         let is_harsh = |it: &Action| match it {
-            Action::Fault(Fault::Session { start, keeps_driver, .. }) => {
-                !matches!((start, keeps_driver), (Continued, _) | (Taken, true))
-            }
+            Action::Fault(Fault::Session { start, .. }) => *start != Continued,
             Action::Fault(fault) => matches!(
                 fault,
                 Fault::CraneRestarts(_) | Fault::DeskRestarts(_) | Fault::Unlisted(_)
@@ -168,18 +166,19 @@ fn shorten(start: &World, mut story: Vec<Action>, breach: &str) -> Vec<Action> {
 /// `HAWSER_STORIES` sets their number, and `HAWSER_FIRST_STORY` their first seed.
 #[test]
 fn long_random_stories_hold() {
-    let stories = std::env::var("HAWSER_STORIES").map_or(10_000, |it| it.parse().unwrap());
+    let stories = std::env::var("HAWSER_STORIES").map_or(20_000, |it| it.parse().unwrap());
     let first: u64 = std::env::var("HAWSER_FIRST_STORY").map_or(0, |it| it.parse().unwrap());
     let (mut confirmed, mut followed) = (0, 0);
     for seed in first..first + stories {
         let mut dice = fastrand::Rng::with_seed(seed);
-        let start = World::new(dice.u16(1..=2), dice.u16(1..=3), dice.bool());
+        let direct = [0, dice.u8(..8), 7][dice.usize(..3)];
+        let start = World::new(dice.u16(1..=2), (dice.u16(1..=3), direct), dice.bool());
         let mut world = start.clone();
         let story = random_story(&mut world, &mut dice);
         if let Some(breach) = world.heal() {
             let is_driven = start.drive_of(0).is_some();
             panic!(
-                "seed {seed}, driven: {is_driven}: {breach}: {:?}",
+                "seed {seed}, direct: {direct:b}, driven: {is_driven}: {breach}: {:?}",
                 shorten(&start, story, breach)
             );
         }

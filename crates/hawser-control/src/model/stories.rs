@@ -4,7 +4,10 @@ use super::world::{Action, Fault, World};
 use crate::Mode::{self, Control, Watch};
 use crate::SessionStart::{Afresh, Continued, Taken};
 
-const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1, start: Continued, keeps_driver: false };
+const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1, start: Continued };
+
+/// Through hosts, and directly.
+const ROUTES: [u8; 2] = [0, 3];
 
 /// A world in which some wires are cut.
 struct Story(World, Vec<Action>);
@@ -50,82 +53,183 @@ impl Story {
 
 #[test]
 fn a_release_that_has_failed_holds_unless_the_assignment_is_repeated() {
-    for is_repeated in [false, true] {
-        let mut story = Story(World::new(1, 1, true), Vec::new());
-        story.cut_from_desk(1);
-        story.fail(Fault::LinkDown { host: 1, desk: 0, at_host: true });
-        assert!(!story.command(1, 0, None));
-        assert!(!is_repeated || story.command(0, 0, Some(Control)));
-        assert_eq!(story.drives_after(&[]), is_repeated);
+    for direct in ROUTES {
+        for is_repeated in [false, true] {
+            let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+            story.cut_from_desk(1);
+            story.fail(Fault::LinkDown { host: 1, desk: 0, at_host: true });
+            assert!(!story.command(1, 0, None));
+            assert!(!is_repeated || story.command(0, 0, Some(Control)));
+            assert_eq!(story.drives_after(&[]), is_repeated);
+        }
     }
 }
 
 #[test]
 fn an_assignment_that_has_failed_at_a_host_which_was_cut_off_ends_no_drive_at_the_next() {
-    for (desk, mode, takes_it_back) in [(0, Watch, false), (0, Watch, true), (1, Control, false)] {
-        let mut story = Story(World::new(1, 2, true), Vec::new());
-        story.cut_from_desk(0);
-        let to_desk = story.1.clone();
-        story.cut_from_crane(0);
-        assert!(!story.command(0, desk, Some(mode)));
-        story.fail(TAKEOVER);
-        if takes_it_back {
-            story.1.clone_from(&to_desk);
-            story.fail(Fault::Session { crane: 0, host: 0, start: Taken, keeps_driver: true });
+    for direct in ROUTES {
+        for (desk, mode, takes_it_back) in
+            [(0, Watch, false), (0, Watch, true), (1, Control, false)]
+        {
+            let mut story = Story(World::new(1, (2, direct), true), Vec::new());
+            story.cut_from_desk(0);
+            let to_desk = story.1.clone();
+            story.cut_from_crane(0);
+            assert!(!story.command(0, desk, Some(mode)));
+            story.fail(TAKEOVER);
+            if takes_it_back {
+                story.1.clone_from(&to_desk);
+                story.fail(Fault::Session { crane: 0, host: 0, start: Continued });
+            }
+            assert!(story.drives_after(&to_desk), "{desk} {mode:?} {takes_it_back}");
         }
-        assert!(story.drives_after(&to_desk), "{desk} {mode:?} {takes_it_back}");
     }
 }
 
 #[test]
 fn a_watcher_that_is_entered_again_replaces_no_later_grant() {
-    let mut story = Story(World::new(1, 1, true), Vec::new());
-    story.cut_from_desk(0);
-    story.fail(TAKEOVER);
-    story.fail(Fault::CraneRestarts(0));
-    assert!(story.command(1, 0, Some(Control)));
-    story.fail(Fault::Session { crane: 0, host: 0, start: Taken, keeps_driver: true });
-    assert!(story.drives_after(&[]));
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.cut_from_desk(0);
+        story.fail(TAKEOVER);
+        story.fail(Fault::CraneRestarts(0));
+        assert!(story.command(1, 0, Some(Control)));
+        story.fail(Fault::Session { crane: 0, host: 0, start: Continued });
+        assert!(story.drives_after(&[]));
+    }
 }
 
 #[test]
 fn a_standby_that_does_not_hear_a_desk_confirms_no_release() {
-    let mut story = Story(World::new(1, 1, false), Vec::new());
-    story.cut_from_desk(1);
-    story.fail(Fault::LinkDown { host: 1, desk: 0, at_host: true });
-    assert!(story.command(0, 0, Some(Control)));
-    assert!(!story.command(1, 0, None));
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), false), Vec::new());
+        story.cut_from_desk(1);
+        story.fail(Fault::LinkDown { host: 1, desk: 0, at_host: true });
+        assert!(story.command(0, 0, Some(Control)));
+        assert!(!story.command(1, 0, None));
+    }
 }
 
 #[test]
 fn the_release_of_a_desk_that_was_just_displaced_waits_for_the_crane() {
-    let mut story = Story(World::new(1, 2, true), Vec::new());
-    story.cut_from_crane(0);
-    story.act(Action::Command {
-        host: 0,
-        desk: 1,
-        to: Some((0, Control)),
-        if_free: false,
-        is_held_up: false,
-    });
-    assert!(!story.command(0, 0, None));
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (2, direct), true), Vec::new());
+        story.cut_from_crane(0);
+        story.act(Action::Command {
+            host: 0,
+            desk: 1,
+            to: Some((0, Control)),
+            if_free: false,
+            is_held_up: false,
+        });
+        assert!(!story.command(0, 0, None));
+    }
 }
 
 #[test]
 fn a_driver_follows_a_takeover_or_a_restart_of_its_host_but_no_plain_take() {
-    let session = |start, keeps_driver| Fault::Session { crane: 0, host: 1, start, keeps_driver };
-    for (fault, drives) in [
-        (session(Continued, false), true),
-        (session(Taken, true), true),
-        (Fault::HostRestarts(0), true),
-        (session(Taken, false), false),
-        (session(Afresh, true), false),
-        (Fault::CraneRestarts(0), false),
-    ] {
-        let mut world = World::new(1, 1, true);
-        world.act(Action::Fault(fault));
-        assert_eq!(world.heal(), None);
-        assert_eq!(world.drive_of(0).is_some(), drives, "{fault:?}");
-        assert!(world.desks[0].is_served(), "{fault:?}");
+    for direct in ROUTES {
+        let session = |start| Fault::Session { crane: 0, host: 1, start };
+        for (fault, drives) in [
+            (session(Continued), true),
+            (Fault::HostRestarts(0), true),
+            (session(Taken), false),
+            (session(Afresh), false),
+            (Fault::CraneRestarts(0), false),
+        ] {
+            let mut world = World::new(1, (1, direct), true);
+            world.act(Action::Fault(fault));
+            assert_eq!(world.heal(), None);
+            assert_eq!(world.drive_of(0).is_some(), drives, "{fault:?}");
+            assert!(world.desks[0].is_served(), "{fault:?}");
+        }
+    }
+}
+
+#[test]
+fn a_direct_drive_that_has_succeeded_begins_when_its_desk_hears_the_host_again() {
+    for has_moved in [false, true] {
+        let mut story = Story(World::new(1, (1, 1), false), vec![Action::Connect(0)]);
+        let to = Some((0, Control));
+        story.act(Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false });
+        story.1.clear();
+        story.cut_from_desk(0);
+        story.fail(Fault::LinkDown { host: 0, desk: 0, at_host: false });
+        story.fail(Fault::TimePasses);
+        assert_eq!(story.0.counts.0.0, 1);
+        if has_moved {
+            story.fail(TAKEOVER);
+            assert_eq!(story.0.cranes[0].record.driver(), None, "the crane is free");
+        }
+        assert_eq!(story.drives_after(&[]), !has_moved);
+    }
+}
+
+/// As when the host stalls just before it confirms.
+#[test]
+fn an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_for_a_moment() {
+    for (direct, mode) in ROUTES.into_iter().flat_map(|it| [(it, Control), (it, Watch)]) {
+        for steps in 0..40 {
+            let mut world = World::new(1, (1, direct), false);
+            let to = Some((0, mode));
+            world.act(Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false });
+            for _ in 0..steps {
+                world.next_delivery(0).into_iter().for_each(|it| world.act(it));
+            }
+            world.act(Action::Fault(Fault::LinkDown { host: 0, desk: 0, at_host: false }));
+            assert_eq!(world.heal(), None);
+            let has_it = world.desks[0].assignment().is_some();
+            assert_eq!(world.counts.0.0 == 1, has_it, "{direct} {mode:?} {steps}");
+        }
+    }
+}
+
+#[test]
+fn a_driver_hears_that_its_crane_is_released_although_their_hosts_session_ends_at_once() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.cut_from_crane(0);
+        story.0.release_crane(0, 0);
+        story.fail(Fault::TimePasses);
+        assert_eq!(story.0.desks[0].assignment().map(|it| it.mode), Some(Watch));
+    }
+}
+
+/// The desk still holds the grant, and the crane has not heard that it has failed.
+#[test]
+fn a_desk_that_connects_after_its_command_has_failed_displaces_nobody() {
+    let mut story = Story(World::new(1, (2, 3), true), vec![Action::Connect(1)]);
+    let to = Some((0, Control));
+    story.act(Action::Command { host: 0, desk: 1, to, if_free: false, is_held_up: false });
+    story.cut_from_crane(0);
+    story.1.push(Action::ToDesk(0, 1));
+    story.fail(Fault::TimePasses);
+    assert!(story.drives_after(&[Action::Connect(1)]));
+}
+
+/// The second host hears the desk, and has nothing to do with the crane that stands still.
+#[test]
+fn a_release_waits_for_a_former_crane_until_its_word_or_the_deadline() {
+    let command =
+        |host, to| Action::Command { host, desk: 0, to, if_free: false, is_held_up: false };
+    let restart = Action::Fault(Fault::DeskRestarts(0));
+    for direct in ROUTES {
+        for end in [command(1, Some((1, Control))), command(1, Some((1, Watch))), restart] {
+            for is_still in [true, false] {
+                let mut story = Story(World::new(2, (1, direct), true), Vec::new());
+                story.fail(Fault::Session { crane: 1, host: 1, start: Taken });
+                if is_still {
+                    story.cut_from_crane(0);
+                }
+                story.act(end);
+                let before = story.0.counts.0.0;
+                story.act(command(1, None));
+                let has_word = !is_still && end != restart;
+                assert_eq!(story.0.counts.0.0 > before, has_word, "{direct} {end:?} {is_still}");
+                story.fail(Fault::TimePasses);
+                assert!(story.command(1, 0, None), "the deadline has passed");
+                assert!(!story.drives_after(&[]));
+            }
+        }
     }
 }

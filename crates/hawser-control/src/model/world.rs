@@ -4,19 +4,22 @@ use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
 use hawser_wire::format::record::{Answer, Question};
-use hawser_wire::{Console, Time, TimeDelta};
+use hawser_wire::{Console, PublicKey, Time, TimeDelta};
 
 use super::judge::Judge;
 use crate::SessionStart::{self, Afresh, Continued, Taken};
 use crate::{
-    Assign, COMMAND_WITHIN, Cause, Claim, Desk, Effect, Given, Grant, Host, Mode, NOBODY,
-    NOTE_DEADLINE, Offer, Record,
+    Assign, COMMAND_WITHIN, Cause, Claim, Desk, Direct, Drive, Effect, Given, Grant, Host, Mode,
+    NOBODY, NOTE_DEADLINE, Offer, Record,
 };
 
 const HOSTS: usize = 2;
+const KEY: PublicKey = PublicKey([0; 32]);
 /// Each command comes this long after the last. One that was held up was given before that last.
 const BETWEEN_COMMANDS: TimeDelta = TimeDelta::from_millis(150);
 const HELD_UP_FOR: TimeDelta = TimeDelta::from_millis(400);
+/// That of the desks' commands.
+pub const DEADLINE: TimeDelta = TimeDelta::from_millis(400);
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct World {
@@ -24,6 +27,8 @@ pub struct World {
     pub cranes: Vec<Crane>,
     hosts: [HostEnd; HOSTS],
     pub desks: Vec<Desk<usize>>,
+    /// Bit `n` says whether desk `n` drives directly.
+    direct: u8,
     /// It names each new run and session.
     names: u64,
     last_wire: usize,
@@ -56,7 +61,6 @@ struct HostEnd {
 struct ToCrane {
     /// The one that the host believes in.
     session: Option<u64>,
-    keeps_driver: bool,
     question: Option<Question>,
     epochs: (u16, u64),
     obeys: Option<u16>,
@@ -85,6 +89,8 @@ pub enum Action {
     FromDesk(usize, u16),
     /// A link comes back, with a new session if one end has restarted.
     Reconnect(usize, u16),
+    /// A desk's own connection to its crane is confirmed.
+    Connect(u16),
     Command {
         host: usize,
         desk: u16,
@@ -101,7 +107,6 @@ pub enum Fault {
         crane: u16,
         host: usize,
         start: SessionStart,
-        keeps_driver: bool,
     },
     CraneRestarts(u16),
     HostRestarts(usize),
@@ -128,7 +133,8 @@ impl Action {
             Self::ToDesk(host, it) => (3, host, it),
             Self::FromDesk(host, it) => (4, host, it),
             Self::Reconnect(host, it) => (5, host, it),
-            Self::Command { .. } | Self::Fault(_) => (6, 0, 0),
+            Self::Connect(it) => (6, 0, it),
+            Self::Command { .. } | Self::Fault(_) => (7, 0, 0),
         };
         kind * 8 + host * 4 + usize::from(other)
     }
@@ -136,13 +142,14 @@ impl Action {
 
 impl World {
     /// If it `is_driven`, the first desk drives the first crane.
-    pub fn new(cranes: u16, desks: u16, is_driven: bool) -> Self {
+    pub fn new(cranes: u16, (desks, direct): (u16, u8), is_driven: bool) -> Self {
         let crane = |it| Crane { record: Record::new(it), session: (0, 0), epochs: (NOBODY, 0) };
         let mut world = Self {
             now: Time::default() + TimeDelta::from_secs(10),
             cranes: (0..cranes.into()).map(crane).collect(),
             hosts: [1, 2].map(|it| HostEnd::new(it << 32, cranes, desks)),
             desks: vec![Desk::default(); desks.into()],
+            direct,
             names: 10,
             last_wire: 0,
             judge: Judge::default(),
@@ -173,6 +180,7 @@ impl World {
                 (&self.hosts[host].cranes[usize::from(crane)], &self.cranes[usize::from(crane)]);
             let has_work = link.question.is_some()
                 || self.hosts[host].rules.awaits_crane_epochs(crane)
+                || own.record.has_news()
                 || link.epochs != own.epochs;
             let has_work = has_work && link.reply.is_none();
             match self.is_in_session(host, crane) {
@@ -192,7 +200,24 @@ impl World {
                 (link.is_broken || link.is_down != [false; 2])
                     .then_some(Action::Reconnect(host, desk)),
             );
+            actions.extend((host == 0 && self.is_offered(desk)).then_some(Action::Connect(desk)));
         }
+    }
+
+    fn is_offered(&self, desk: u16) -> bool {
+        let drive = self.desks[usize::from(desk)].drive();
+        drive.is_some_and(|it| {
+            let offered = self.cranes[usize::from(it.crane)].record.offered(self.now);
+            offered.is_some_and(|offer| offer.0.1 == it.grant)
+        })
+    }
+
+    /// The grant under which the crane has a connection to this desk, and obeys that.
+    fn direct_drive_of(&self, desk: u16) -> Option<Drive> {
+        self.desks[usize::from(desk)].drive().filter(|it| {
+            let driver = self.cranes[usize::from(it.crane)].record.direct_driver();
+            driver.is_some_and(|driver| driver.1 == it.grant)
+        })
     }
 
     /// The first that is not on one of these wires.
@@ -229,15 +254,10 @@ impl World {
         let mut faults =
             Vec::from_iter((0..HOSTS).map(Fault::HostRestarts).chain([Fault::TimePasses]));
         for (host, crane) in self.links(self.cranes.len()) {
-            let starts = [(Continued, false), (Taken, false), (Taken, true), (Afresh, true)];
             let is_other = self.cranes[usize::from(crane)].session.0 != host;
-            let starts = starts.into_iter().filter(|it| is_other || it.0 != Taken);
-            faults.extend(starts.map(|(start, keeps_driver)| Fault::Session {
-                crane,
-                host,
-                start,
-                keeps_driver,
-            }));
+            let starts =
+                [Continued, Taken, Afresh].into_iter().filter(|it| is_other || *it != Taken);
+            faults.extend(starts.map(|start| Fault::Session { crane, host, start }));
             faults.extend(
                 [Fault::CraneRestarts(crane), Fault::Unlisted(crane)]
                     .into_iter()
@@ -268,12 +288,25 @@ impl World {
                 self.hosts[host].rules.handle_claim(self.now, desk, claim, at);
             }
             Action::Reconnect(host, desk) => self.reconnect(host, desk),
+            Action::Connect(desk) => {
+                let Drive { crane, grant, .. } =
+                    self.desks[usize::from(desk)].drive().expect("it was listed");
+                let own = &mut self.cranes[usize::from(crane)];
+                assert!(own.record.commit(self.now, grant));
+                own.close_foreign_epochs();
+                self.judge.note_commit(grant);
+            }
             Action::Command { host, desk, to, if_free, is_held_up } => {
                 self.command(host, desk, to, [if_free, is_held_up])
             }
             Action::Fault(fault) => self.fail(fault),
         }
         (0..HOSTS).for_each(|host| self.carry_out(host));
+        for desk in 0..self.desks.len() as u16 {
+            let is_heard = self.direct_drive_of(desk).is_some();
+            self.desks[usize::from(desk)].set_crane_heard(is_heard);
+            self.desks[usize::from(desk)].pass_time(self.now, DEADLINE);
+        }
         for (host, desk) in self.links(self.desks.len()) {
             if self.desks[usize::from(desk)].hosts_to_tell(false).any(|it| it == host) {
                 self.send_claim(host, desk);
@@ -285,7 +318,7 @@ impl World {
         let drives = Vec::from_iter(
             (0..self.desks.len() as u16).filter_map(|it| Some((it, self.drive_of(it)?))),
         );
-        self.judge.look(&self.cranes, &drives);
+        self.judge.look(&self.cranes, &drives, self.direct);
         for (host, desk) in self.links(self.desks.len()) {
             let rules = &self.hosts[host].rules;
             let is_driver = |crane| rules.drivers().any(|it| it == (crane, desk));
@@ -298,6 +331,9 @@ impl World {
 
     /// The crane that would deliver a command which the desk wrote now, and the desk's grant.
     pub fn drive_of(&self, desk: u16) -> Option<(u16, Grant)> {
+        if let Some(Drive { crane, grant, sends: true }) = self.direct_drive_of(desk) {
+            return Some((crane, grant));
+        }
         let own = &self.desks[usize::from(desk)];
         let route = own.route().filter(|it| it.sends)?;
         let (host, crane) = (&self.hosts[route.host], usize::from(route.crane));
@@ -334,6 +370,15 @@ impl World {
         self.judge.breach.or_else(|| self.judge.look_at_rest(&self.cranes, &self.desks, &drives))
     }
 
+    /// What a host's rules are told when it releases a crane.
+    pub fn release_crane(&mut self, host: usize, crane: u16) {
+        self.judge.note_fault(Fault::Session { crane, host, start: Afresh });
+        self.cranes[usize::from(crane)].record.begin_session(Afresh);
+        self.cranes[usize::from(crane)].close_foreign_epochs();
+        self.hosts[host].rules.note_crane_released(crane);
+        self.hosts[host].rules.end_crane_session(crane);
+    }
+
     fn link(&mut self, host: usize, desk: u16) -> &mut ToDesk {
         &mut self.hosts[host].desks[usize::from(desk)]
     }
@@ -343,15 +388,15 @@ impl World {
             &mut self.hosts[host].cranes[usize::from(crane)],
             &mut self.cranes[usize::from(crane)],
         );
-        if let Some(question) = link.question.clone() {
-            let question = Question { keeps_driver: link.keeps_driver, ..question };
-            own.record.handle_question(self.now, Console::FIRST, &question);
+        if let Some(question) = &link.question {
+            own.record.handle_question(self.now, Console::FIRST, question);
         }
         if own.record.allows(link.epochs.0) {
             own.epochs = link.epochs;
         }
         own.close_foreign_epochs();
-        link.reply = Some((own.record.answer(self.now), own.epochs));
+        let answer = own.record.answer(self.now).map(|it| Answer { key: Some(KEY), ..it });
+        link.reply = Some((answer, own.epochs));
     }
 
     fn hear_crane(&mut self, host: usize, crane: u16) {
@@ -371,7 +416,7 @@ impl World {
     fn notice(&mut self, host: usize, crane: u16) {
         let (own, end) = (&mut self.cranes[usize::from(crane)], &mut self.hosts[host]);
         let link = &mut end.cranes[usize::from(crane)];
-        (link.session, link.question, link.reply, link.keeps_driver) = Default::default();
+        (link.session, link.question, link.reply) = Default::default();
         end.rules.end_crane_session(crane);
         if own.session.0 == host {
             self.names += 1;
@@ -411,6 +456,8 @@ impl World {
                     desk,
                     crane,
                     mode,
+                    direct: (self.direct >> desk & 1 == 1)
+                        .then_some(Direct { key: KEY, distance: TimeDelta::ZERO }),
                     if_free,
                     hears_crane: true,
                     operator: None,
@@ -447,13 +494,12 @@ impl World {
 
     fn fail(&mut self, fault: Fault) {
         self.names += 1;
-        self.judge.note_fault(fault, &self.cranes);
+        self.judge.note_fault(fault);
         match fault {
-            Fault::Session { crane, host, start, keeps_driver } => {
+            Fault::Session { crane, host, start } => {
                 self.cranes[usize::from(crane)].session.0 = host;
                 self.notice(host, crane);
                 self.cranes[usize::from(crane)].record.begin_session(start);
-                self.hosts[host].cranes[usize::from(crane)].keeps_driver = keeps_driver;
             }
             Fault::CraneRestarts(crane) => {
                 let own = &mut self.cranes[usize::from(crane)];
@@ -470,7 +516,7 @@ impl World {
                 self.hosts[host] = end;
             }
             Fault::DeskRestarts(desk) => {
-                self.desks[usize::from(desk)] = Desk::default();
+                self.desks[usize::from(desk)] = Desk::restarted(self.now);
                 for host in 0..HOSTS {
                     self.link(host, desk).is_broken = true;
                     self.link(host, desk).offers.clear();
@@ -517,7 +563,7 @@ impl World {
                 Effect::Changed { cause: Cause::Followed, is_new: true, .. } => {
                     self.counts.0.1 += 1
                 }
-                Effect::Changed { .. } | Effect::Hide { .. } => {}
+                Effect::Changed { .. } | Effect::Hide { .. } | Effect::Copy { .. } => {}
             }
         }
     }
@@ -532,7 +578,8 @@ impl World {
     }
 
     fn send_claim(&mut self, host: usize, desk: u16) {
-        let claim = (self.desks[usize::from(desk)].claim(self.now, host, true), self.now);
+        let own = &self.desks[usize::from(desk)];
+        let claim = (own.claim(self.now, host, own.drive().is_none() || own.is_served()), self.now);
         if !self.link(host, desk).is_broken {
             post(&mut self.link(host, desk).claims, claim);
         }
@@ -559,7 +606,7 @@ impl HostEnd {
     fn new(seed: u64, cranes: u16, desks: u16) -> Self {
         let mut rules = Host::new(seed);
         (0..cranes).for_each(|it| rules.add_crane(it, ""));
-        (0..desks).for_each(|it| rules.add_desk(it, true));
+        (0..desks).for_each(|it| rules.add_desk(it, true, Some(0)));
         rules.set_loading(false);
         let cranes = vec![ToCrane { epochs: (NOBODY, 0), ..ToCrane::default() }; cranes.into()];
         Self {

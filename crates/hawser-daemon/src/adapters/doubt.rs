@@ -12,17 +12,27 @@ const SAMPLES: u32 = 3;
 /// The way counts as blocked only if other packets' drops are less likely than this to explain the samples. A thread may
 /// begin sixty doubts in a second.
 const CHANCE: f64 = 1e-7;
+/// A thread that takes longer from one reading to the next has probably waited for its core.
+const BRIEF: TimeDelta = TimeDelta::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Doubt {
-    /// Of the sends that were not seen in the socket: the count has grown during so many, and during so many it has not.
-    vanished: u32,
-    passed: u32,
+    all: Samples,
+    /// The same without the long ones that have vanished. Those prove little, and would hide what the others prove.
+    brief: Samples,
     passed_in_a_row: u32,
-    /// How long those took together.
-    bracketed: TimeDelta,
     /// The first reading and the last.
     span: Option<[Reading; 2]>,
+}
+
+/// Sends that were not seen in the socket.
+#[derive(Default)]
+struct Samples {
+    /// The count has grown during so many, and during so many it has not.
+    vanished: u32,
+    passed: u32,
+    /// How long those took together.
+    bracketed: TimeDelta,
 }
 
 impl Doubt {
@@ -32,11 +42,11 @@ impl Doubt {
         if is_seen {
             return;
         }
-        self.bracketed = self.bracketed + (after.at - before.at);
-        if after.count > before.count {
-            (self.vanished, self.passed_in_a_row) = (self.vanished + 1, 0);
-        } else {
-            (self.passed, self.passed_in_a_row) = (self.passed + 1, self.passed_in_a_row + 1);
+        let (took, has_vanished) = (after.at - before.at, after.count > before.count);
+        self.passed_in_a_row = if has_vanished { 0 } else { self.passed_in_a_row + 1 };
+        self.all.add(took, has_vanished);
+        if took <= BRIEF || !has_vanished {
+            self.brief.add(took, has_vanished);
         }
     }
 
@@ -47,11 +57,21 @@ impl Doubt {
 
     /// A count that has fallen back had only caught a packet on another core.
     pub fn may_have_lost(&self) -> bool {
-        self.vanished > 0 && self.span.is_some_and(|[first, last]| last.count > first.count)
+        self.all.vanished > 0 && self.span.is_some_and(|[first, last]| last.count > first.count)
     }
 
     pub fn is_blocked(&self) -> bool {
-        let Some([first, last]) = self.span else { return false };
+        self.span.is_some_and(|span| self.all.show_a_block(span) || self.brief.show_a_block(span))
+    }
+}
+
+impl Samples {
+    fn add(&mut self, took: TimeDelta, has_vanished: bool) {
+        self.bracketed = self.bracketed + took;
+        *if has_vanished { &mut self.vanished } else { &mut self.passed } += 1;
+    }
+
+    fn show_a_block(&self, [first, last]: [Reading; 2]) -> bool {
         let (vanished, passed) = (f64::from(self.vanished), f64::from(self.passed));
         let (dropped, samples) = ((last.count - first.count) as f64, vanished + passed);
         // If none of the drops were this way's, a sample would have one at most this often.
@@ -69,6 +89,10 @@ mod tests {
 
     use super::*;
 
+    fn reading(count: i64, micros: u64) -> Reading {
+        Reading { count, at: Time::from_nanos(1_000 * micros) }
+    }
+
     /// Examines a send every `every_ms`, for 150 µs each, while the host drops `others` packets a second at random.
     /// Returns the first send at which the way counts as blocked.
     fn blocked_at(is_blocked: bool, every_ms: u64, others: f64, sends: u64) -> Option<u64> {
@@ -80,7 +104,7 @@ mod tests {
                 count += 1;
             }
             count += own;
-            Reading { count, at: Time::from_nanos(1_000 * micros) }
+            reading(count, micros)
         };
         (1..=sends).find(|send| {
             let at = 1_000 * every_ms * send;
@@ -108,8 +132,17 @@ mod tests {
     }
 
     #[test]
+    fn a_blocked_way_is_found_as_soon_by_a_thread_that_often_waits_for_its_core() {
+        let (mut doubt, mut at) = (Doubt::default(), 0);
+        for (count, micros) in (0..).zip([15_000, 300].repeat(6)) {
+            doubt.note(reading(count, at), reading(count + 1, at + micros), false);
+            at += micros + 5_000;
+        }
+        assert!(doubt.is_blocked() && !doubt.all.show_a_block(doubt.span.unwrap()));
+    }
+
+    #[test]
     fn packets_that_other_cores_are_handling_are_no_drops() {
-        let reading = |count, micros: u64| Reading { count, at: Time::from_nanos(1_000 * micros) };
         let mut doubt = Doubt::default();
         for at in (0..20).map(|it| 5_000 * it) {
             doubt.note(reading(0, at), reading(1, at + 150), false);

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use hawser::runtime::backlog::only;
 use hawser_io::{IcmpError, Outgoing, ReceiveQueue, Socket};
-use hawser_proto::{Seq, Time, TimeDelta};
+use hawser_proto::{Footprint, Seq, Time, TimeDelta};
 
 use super::doubt::Doubt;
 use super::host_drops::{HostDrops, Reading};
@@ -169,6 +169,17 @@ impl Evidence {
         }
     }
 
+    /// Notes what a send touches.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(self);
+        self.rounds.iter().for_each(|it| footprint.add(it));
+        self.rounds
+            .back()
+            .and_then(|it| it.numbers.last())
+            .into_iter()
+            .for_each(|it| footprint.add(it));
+    }
+
     /// Settles the rounds that have their evidence, or all if it `is_final`. Returns whether the socket may have missed
     /// a datagram.
     pub fn judge(
@@ -193,7 +204,7 @@ impl Evidence {
                 ledger.confirm(run.start);
                 match verdict {
                     Verdict::Arrived => {}
-                    Verdict::Unknown => ledger.outcomes.is_unseen = true,
+                    Verdict::Unknown => ledger.outcomes.pass_on(run.end.0 - run.start.0),
                     Verdict::Overflowed => ledger.give_up_all(run),
                     Verdict::Blocked => {
                         ledger.give_up_all(run);
@@ -203,6 +214,11 @@ impl Evidence {
             }
         }
         has_missed
+    }
+
+    /// Whether the way leads to the socket, and no send is being examined.
+    pub fn is_calm(&self) -> bool {
+        !self.is_diverted && self.doubt.is_none()
     }
 
     /// Whether nothing has been sent for long.

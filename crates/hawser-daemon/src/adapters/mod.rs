@@ -16,6 +16,7 @@ mod noted_frames;
 mod outlet;
 mod reader;
 pub(crate) mod ring;
+pub(crate) mod silence;
 pub(crate) mod tunnel;
 pub(crate) mod two_way;
 pub mod udp;

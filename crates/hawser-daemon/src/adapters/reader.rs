@@ -1,6 +1,6 @@
 //! What the kernel shows of the socket that an outlet sends to.
 //!
-//! It is asked before each send, since an application may start, stall or restart at any time. The lack of an ICMP error
+//! It is asked before each batch, since an application may start, stall or restart at any time. The lack of an ICMP error
 //! shows nothing: a host that steers its packets to other cores makes that error only after the send has returned.
 
 use std::cell::RefCell;

@@ -1,7 +1,9 @@
 //! `hawser check`
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::thread::available_parallelism;
 
 use hawser::Direction;
 use hawser::config::{ConfigError, DEFAULT_MTU, EndpointSettings, RelaySettings, Settings};
@@ -17,7 +19,8 @@ use crate::{errln, outln};
 /// This reads the secrets and looks up the names, as the service would, but takes none of its ports. It
 /// is stricter than the service, which runs without a path whose name is not found or whose token has
 /// expired. It warns if this host lacks a path's interface, address or route, or if two paths would
-/// leave by one interface, and if the mode of a secret's file is too open or too strict.
+/// leave by one interface, if the mode of a secret's file is too open or too strict, and if the
+/// peers' rates take over half of what the threads can carry.
 ///
 /// For a single endpoint's file, it also prints the bytes that each peer will cost on each path,
 /// and the one line that would make that cheaper.
@@ -72,6 +75,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 if !args.other_host {
                     warn_of_host(file, &endpoint);
                 }
+                let cores = available_parallelism().ok().filter(|_| !args.other_host);
+                let crowded = endpoint.capacity_warning(cores.map(NonZeroUsize::get));
+                warn(crowded.map(|it| it.in_file(file)).as_slice());
                 // A program that links the library needs no gateway, so this is no error yet.
                 warn(endpoint.require_gateways().map_err(|e| e.in_file(file)).err().as_slice());
                 outln!("{}: ok, an endpoint ({})", file.display(), contents(&endpoint))?;

@@ -65,6 +65,9 @@ struct Make {
     // inventory brings revoked keys back. Turn it on once, after a loss. See journal/decisions/fleet-ledger.md.
     #[arg(long)]
     adopt: bool,
+    /// Write nothing, and list what the new files would do to running cranes and operators
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub fn run(Args { command, make }: Args) -> anyhow::Result<ExitCode> {
@@ -87,7 +90,9 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     let output = Output::survey(&args.out)?.with_copies_apart(&inventory);
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
     let key = FleetKey::open(&key_file, !args.adopt && !Ledger::is_in(&output))?;
-    warn(&output.protect(&key_file));
+    if !args.dry_run {
+        warn(&output.protect(&key_file));
+    }
     let mut ledger = Ledger::open(&output, &inventory, &key, args.adopt)?;
 
     let of_ports = ledger.compare_ports(&inventory, &output).map_err(in_inventory)?;
@@ -95,6 +100,9 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     let of_changes = ledger.enter(&inventory, &plan).map_err(in_inventory)?;
     let warnings = plan.warnings.iter().cloned().chain(of_ports).chain(of_changes);
     warn(&Vec::from_iter(warnings.map(in_inventory)));
+    if args.dry_run {
+        return ledger.show_effects(&inventory, &output, &plan).map(|()| ExitCode::SUCCESS);
+    }
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
         errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());

@@ -1,7 +1,6 @@
 //! The commands of the `hawser` program that an operator uses: arguments, output and exit codes.
 
 mod check;
-mod explain;
 mod fleet;
 mod init;
 mod keygen;
@@ -27,10 +26,10 @@ pub enum Command {
     Relay(service::relay::Args),
     Status(watch::status::Args),
     Top(watch::top::Args),
-    Explain(explain::Args),
+    Explain(Box<watch::explain::Args>),
     Take(watch::handover::Take),
     Release(watch::handover::Release),
-    Desk(watch::desk::Args),
+    Desk(Box<watch::desk::Args>),
     Drain(watch::drain::Args),
     Reload(watch::reload::Args),
     Fleet(fleet::Args),
@@ -49,10 +48,10 @@ impl Command {
             Self::Relay(args) => service::relay::run(args).or_else(service::failed),
             Self::Status(args) => watch::status::run(args),
             Self::Top(args) => watch::top::run(args),
-            Self::Explain(args) => explain::run(args),
+            Self::Explain(args) => watch::explain::run(*args),
             Self::Take(args) => watch::handover::take(args),
             Self::Release(args) => watch::handover::release(args),
-            Self::Desk(args) => watch::desk::run(args),
+            Self::Desk(args) => watch::desk::run(*args),
             Self::Drain(args) => watch::drain::run(args),
             Self::Reload(args) => watch::reload::run(args),
             Self::Fleet(args) => fleet::run(args),

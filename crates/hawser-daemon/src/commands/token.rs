@@ -49,6 +49,7 @@ pub fn run(
         role,
         rate,
         expires: secrets::expiry(valid_for),
+        drive: None,
     };
     let token = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(claims));
     match out {

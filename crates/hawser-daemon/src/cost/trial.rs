@@ -101,6 +101,7 @@ impl Trial {
             {
                 let from = address(1 - end, socket);
                 let envelope = Envelope {
+                    segment: 0,
                     socket,
                     from,
                     to: None,

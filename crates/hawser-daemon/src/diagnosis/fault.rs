@@ -120,6 +120,8 @@ faults! {
     PortsNotSaved = "ports_not_saved",
     /// An application has written rubbish into its ring.
     RingCorrupt = "ring_corrupt",
+    /// A desk drives directly, and its host gets no copy for the watchers.
+    CopyMissing = "copy_missing",
     /// A two-way entry turns new clients away.
     TooManyClients = "too_many_clients",
     /// See [`Alarm::MinDelayContradicted`].

@@ -65,7 +65,7 @@ impl Diagnosis {
             for (cause, paths) in path_causes(peer) {
                 note(cause, None, &paths);
             }
-            for stream in &peer.streams {
+            for stream in peer.streams.iter().filter(|it| !is_lacked(peer, it)) {
                 let applies = |it: &Cause| it.0 != Fault::Exposed || !peer.is_of_desk_in_room();
                 if let Some(cause) = stream_cause(stream).filter(applies) {
                     note(cause, Some(stream), &[]);
@@ -220,6 +220,11 @@ fn path_cause(peer: &PeerSnapshot, index: usize) -> Option<Cause> {
     Some((fault, remedy))
 }
 
+/// Whether it is a stream of a direct drive that carries nothing, as one that the crane's model does not have.
+pub(crate) fn is_lacked(peer: &PeerSnapshot, stream: &StreamSnapshot) -> bool {
+    peer.id.is_drive() && stream.failures.is_unused
+}
+
 fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
     match &stream.protocol {
         ProtocolStats::Sender(stats) if stats.deadline_too_short => Some(DEADLINE_TOO_SHORT),
@@ -309,8 +314,8 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::NoPeer => (
             Fault::NoPeer,
-            "a relay answers, but the peer is not there. Check that it runs the same release \
-             and reaches the same relay, and that {order}",
+            "a relay answers, but the peer is not there. Check that it runs, and that its link to \
+             this relay is up. If it has never been heard, check its release, and that {order}",
         ),
         Obstacle::Taken => (
             Fault::Taken,

@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser::config::{
-    self, ConfigError, PathEntry, PeerEntry, ReceiveEntry, SendEntry, Switched, text,
+    self, ConfigError, DriveEntry, DrivePathEntry, PathEntry, PeerEntry, ReceiveEntry, SendEntry,
+    Switched, text,
 };
-use hawser_proto::{Rate, Role};
+use hawser_proto::{ConnectionId, Rate, Role, TimeDelta};
 use serde::Deserialize;
 
 use super::files::interface_for;
 use super::host_keys::KeyVersions;
 use super::inventory::{CentreHost, Inventory, Pool, Side, Stream};
 use super::keys::FleetKey;
-use super::machines::Machine;
+use super::machines::{Machine, relays};
 use super::numbers::Numbers;
 use super::revoked::Owner;
 use crate::switchboard::Mode;
@@ -24,6 +25,13 @@ use crate::switchboard::Mode;
 pub struct Desks {
     numbers: Numbers,
     may: Mode,
+    // Not direct by default: `EndpointFile::drive` says why, and when to choose that. See
+    // journal/decisions/direct-drive.md.
+    #[serde(default)]
+    route: Route,
+    /// For the direct route; by default the least `min_delay` of their `pools`.
+    #[serde(default, with = "text::optional")]
+    distance: Option<TimeDelta>,
     /// They are connected to every host of these; by default of all.
     centres: Option<Vec<String>>,
     /// Where each listens for its hosts, with no relay. `{n}` stands for its number.
@@ -40,6 +48,15 @@ pub struct Desks {
     #[serde(default)]
     key_version: u32,
     also_accept_key_version: Option<u32>,
+}
+
+/// The way of a driver's streams.
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Route {
+    #[default]
+    Host,
+    Direct,
 }
 
 /// One desk.
@@ -70,6 +87,19 @@ impl Inventory {
         self.streams.iter().filter(|it| it.desk_gateway.is_some())
     }
 
+    pub(super) fn has_direct_drives(&self) -> bool {
+        self.desks.iter().any(|it| it.route == Route::Direct)
+    }
+
+    pub(super) fn has_drives_through_hosts(&self) -> bool {
+        self.desks.iter().any(|it| it.may == Mode::Control && it.route == Route::Host)
+    }
+
+    /// Those through which a desk can reach a crane.
+    fn pools_for_drives(&self) -> impl Iterator<Item = &Pool> {
+        self.pools.iter().filter(|it| it.direct.is_none() && it.cranes != Some(false))
+    }
+
     pub(super) fn check_desks(&self) -> Result<(), ConfigError> {
         if !self.desks.is_empty() && self.switched_streams().next().is_none() {
             return Err(ConfigError::new(
@@ -81,29 +111,40 @@ impl Inventory {
         for (index, group) in self.desks.iter().enumerate() {
             let mut pools = BTreeSet::from_iter(self.pools.iter().map(|it| &it.name));
             let is_unknown = |it: &&String| !self.centres.contains_key(*it);
-            let (key, message) =
-                if let Some(it) = group.numbers.iter().find(|&it| !numbers.insert(it)) {
-                    ("numbers", format!("desk {it} is also in an earlier table; list it once"))
-                } else if let Some(it) = group.centres.iter().flatten().find(is_unknown) {
-                    ("centres", format!("there is no centre `{it}`; correct the name"))
-                } else if group.centres.as_ref().is_some_and(Vec::is_empty) {
-                    ("centres", "there is none; name one, or remove this".into())
-                } else if let Some(it) = group.pools.iter().find(|it| !pools.remove(it)) {
-                    (
-                        "pools",
-                        format!("there is no pool `{it}`, or it is listed twice; correct the name"),
-                    )
-                } else if group.pools.is_empty() == group.address.is_none() {
-                    (
-                        "address",
-                        "give either this, for desks that their hosts reach directly, or `pools`"
-                            .into(),
-                    )
-                } else if group.rate.is_some() && group.address.is_none() {
-                    ("rate", "each pool has its own; remove this".into())
-                } else {
-                    continue;
-                };
+            let (key, message) = if let Some(it) =
+                group.numbers.iter().find(|&it| !numbers.insert(it))
+            {
+                ("numbers", format!("desk {it} is also in an earlier table; list it once"))
+            } else if let Some(it) = group.centres.iter().flatten().find(is_unknown) {
+                ("centres", format!("there is no centre `{it}`; correct the name"))
+            } else if group.centres.as_ref().is_some_and(Vec::is_empty) {
+                ("centres", "there is none; name one, or remove this".into())
+            } else if let Some(it) = group.pools.iter().find(|it| !pools.remove(it)) {
+                (
+                    "pools",
+                    format!("there is no pool `{it}`, or it is listed twice; correct the name"),
+                )
+            } else if group.pools.is_empty() == group.address.is_none() {
+                (
+                    "address",
+                    "give either this, for desks that their hosts reach directly, or `pools`"
+                        .into(),
+                )
+            } else if group.rate.is_some() && group.address.is_none() {
+                ("rate", "each pool has its own; remove this".into())
+            } else if group.route == Route::Direct && group.may == Mode::Watch {
+                ("route", "a desk that may only watch gets all from its host; remove this".into())
+            } else if group.route == Route::Direct && self.pools_for_drives().next().is_none() {
+                (
+                    "route",
+                    "a desk comes through its crane's relays, and there are none; remove this"
+                        .into(),
+                )
+            } else if group.distance.is_some() && group.route != Route::Direct {
+                ("distance", "this needs `route = \"direct\"`; remove it".into())
+            } else {
+                continue;
+            };
             return Err(ConfigError::new(format!("desks[{index}].{key}"), message));
         }
         let mut addresses = BTreeMap::new();
@@ -148,11 +189,18 @@ impl<'a> Desk<'a> {
         Owner::Desk(self.number).name()
     }
 
+    pub fn may_control(self) -> bool {
+        self.like.may == Mode::Control
+    }
+
     /// Its hosts, each with the id of their connection. That ends in the desk's number, and begins with a hash of
     /// the host's name, so it is no crane's, and stays when hosts come and go.
     pub fn hosts(self) -> Vec<(CentreHost<'a>, u32)> {
         let is_own = |name| self.like.centres.as_ref().is_none_or(|it| it.contains(name));
         let (mut hosts, mut taken) = (Vec::new(), BTreeSet::from([0]));
+        if self.inventory.has_direct_drives() {
+            taken.extend((ConnectionId::FIRST_DRIVE.0 >> 16) as u16..=u16::MAX);
+        }
         for (centre, tables) in self.inventory.centres.iter().filter(|it| is_own(it.0)) {
             for host in BTreeSet::from_iter(tables.hosts.keys().chain(tables.standby.keys())) {
                 let host = CentreHost { centre, host };
@@ -169,6 +217,21 @@ impl<'a> Desk<'a> {
 
     pub fn pools(self) -> impl Iterator<Item = &'a Pool> {
         self.inventory.pools.iter().filter(|it| self.like.pools.contains(&it.name))
+    }
+
+    /// Its `[drive]` table. It reaches the cranes' relays as a centre does.
+    pub fn drive(self) -> Option<DriveEntry> {
+        let path = |pool: &Pool| DrivePathEntry {
+            name: pool.name.clone(),
+            relays: Some(relays(pool).map(|it| it.entry(Side::Centre)).collect()),
+            dscp: pool.dscp,
+            ecn: pool.ecn,
+            ..DrivePathEntry::default()
+        };
+        (self.like.route == Route::Direct).then(|| DriveEntry {
+            distance: self.like.distance.or_else(|| self.pools().map(|it| it.min_delay).min()?),
+            paths: self.inventory.pools_for_drives().map(path).collect(),
+        })
     }
 
     pub fn key_versions(self) -> KeyVersions {
@@ -197,8 +260,11 @@ impl<'a> Desk<'a> {
                 if role == Role::Initiator { Machine::Centre(host) } else { Machine::Desk(self) };
             self.inventory.keys_of(machine, versions, |it| key.desk(self.number, host, role, it))
         };
+        let direct = end == End::Host && self.like.route == Route::Direct;
         let mut peer = PeerEntry {
             switched: Some(switched),
+            direct,
+            token_version: Some(versions.revocations).filter(|&it| direct && it > 0),
             keep_alive: self.inventory.keep_alive,
             clock_error: self.inventory.clock_error,
             paths: self.direct_path(end)?.into_iter().collect(),

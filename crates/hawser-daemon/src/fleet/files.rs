@@ -101,12 +101,16 @@ impl<'a> Fleet<'a> {
         &self,
         machine: Machine<'a>,
     ) -> Result<Option<(Side, EndpointFile)>, ConfigError> {
-        Ok(match machine {
-            Machine::Relay(_) => None,
-            Machine::Crane(crane) => Some((Side::Crane, self.crane(crane))),
-            Machine::Centre(host) => Some((Side::Centre, self.centre(host)?)),
-            Machine::Desk(desk) => Some((Side::Crane, self.desk(desk)?)),
-        })
+        let (side, file) = match machine {
+            Machine::Relay(_) => return Ok(None),
+            Machine::Crane(crane) => (Side::Crane, self.crane(crane)),
+            Machine::Centre(host) => (Side::Centre, self.centre(host)?),
+            Machine::Desk(desk) => (Side::Crane, self.desk(desk)?),
+        };
+        Ok(Some((
+            side,
+            EndpointFile { desk_tunnel: self.inventory.desk_tunnel_of(machine), ..file },
+        )))
     }
 
     fn crane(&self, crane: u16) -> EndpointFile {
@@ -158,7 +162,10 @@ impl<'a> Fleet<'a> {
         let peer = |(index, host)| self.desk_peer(desk, End::Desk { has_ports: index == 0 }, host);
         let peers = desk.hosts().into_iter().enumerate().map(peer).collect::<Result<_, _>>()?;
         let metrics = self.inventory.metrics_of(Machine::Desk(desk));
-        Ok(self.with_pools(Side::Crane, EndpointFile { metrics, peers, ..EndpointFile::default() }))
+        Ok(self.with_pools(
+            Side::Crane,
+            EndpointFile { metrics, peers, drive: desk.drive(), ..EndpointFile::default() },
+        ))
     }
 
     fn desk_peer(
@@ -180,7 +187,7 @@ impl<'a> Fleet<'a> {
         let (inventory, id) = (self.inventory, ConnectionId(crane.into()));
         let (name, role, generation) = match side {
             Side::Centre => (
-                Machine::Crane(crane).name(),
+                inventory.known_as(Machine::Crane(crane)),
                 Role::Initiator,
                 inventory.exception(crane, |e| e.generation),
             ),
@@ -219,7 +226,7 @@ impl<'a> Fleet<'a> {
             inventory.pools.iter().filter(|it| it.cranes != Some(false) && model.has(&it.name));
         let expires = inventory.expiry(versions.revocations);
         let claims =
-            |pool| TokenClaims { connection: id, role, console, rate: model.rate(pool), expires };
+            |pool| TokenClaims { console, ..TokenClaims::new(id, role, model.rate(pool), expires) };
         let mut peer = PeerEntry {
             consoles,
             take_waiting: inventory.take_waiting && needs_list && is_own_host,
@@ -243,6 +250,10 @@ impl<'a> Fleet<'a> {
             ..own.peer(&name, role, id.0, other)
         };
         if side == Side::Crane {
+            if inventory.has_direct_drives() && peer.paths.iter().any(|it| it.pool.is_some()) {
+                let names = inventory.switched_streams().map(|it| it.name.clone());
+                peer.drive = names.filter(|it| model.has(it)).collect();
+            }
             model.adapt(&mut peer);
             if let Some(own) = inventory.loopback_of(Machine::Crane(crane)) {
                 move_gateways(&mut peer, own.ip());
@@ -347,7 +358,7 @@ impl Stream {
             interface: interface_for(self.rtcp_gateway(side, crane), &self.interface),
             rtp: self.rtp,
             rtcp_gateway: self.rtcp_gateway(side, crane),
-            silent_after: gateway.and(self.silent_after),
+            silent_after: gateway.or(self.desk_gateway.filter(|_| !ring)).and(self.silent_after),
         }
     }
 

@@ -58,6 +58,7 @@ pub struct Inventory {
     #[serde(default)]
     pub two_way: Vec<TwoWay>,
     pub tunnel: Option<Tunnel>,
+    pub desk_tunnel: Option<config::DeskTunnelEntry>,
     #[serde(rename = "centre")]
     pub centres: BTreeMap<String, Centre>,
     #[serde(default)]
@@ -66,6 +67,12 @@ pub struct Inventory {
     pub exceptions: Vec<Exception>,
     #[serde(default, rename = "model")]
     pub models: BTreeMap<String, Model>,
+    /// By the numbers of some cranes, a name in which `{n}` stands for the number.
+    #[serde(default)]
+    pub names: BTreeMap<String, String>,
+    /// The same by each crane's number.
+    #[serde(skip)]
+    pub(super) own_names: BTreeMap<u16, String>,
     /// Of the machines that have made their own.
     #[serde(default)]
     pub keys: BTreeMap<String, ListedKeys>,
@@ -205,7 +212,7 @@ pub struct Stream {
     /// A base like `centre_gateway_base`, with the same step.
     #[serde(default, with = "text::optional")]
     pub centre_rtcp_gateway_base: Option<SocketAddr>,
-    /// For each end that has a gateway.
+    /// For each end that has a gateway, and for a host that passes it on to desks.
     // Off by default: `SendEntry::silent_after` says why, and when to turn it on. See journal/decisions/rtp.md.
     #[serde(default, with = "text::optional")]
     pub silent_after: Option<TimeDelta>,
@@ -360,7 +367,7 @@ impl Text for Date {
 impl Inventory {
     /// Reads an inventory, and checks all that no single host's file could show to be wrong.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let inventory = config::from_toml::<Self>(text)?;
+        let mut inventory = config::from_toml::<Self>(text)?;
         check_names("pool", inventory.pools.iter().map(|pool| &pool.name))?;
         check_names("stream", inventory.streams.iter().map(|stream| &stream.name))?;
         check_names("two_way", inventory.two_way.iter().map(|entry| &entry.name))?;
@@ -377,6 +384,8 @@ impl Inventory {
         inventory.check_standbys(&cranes)?;
         inventory.check_ports(&cranes)?;
         inventory.check_desks()?;
+        check_names("desk_tunnel.forward", inventory.forwards().map(|it| &it.name))?;
+        inventory.check_desk_tunnel()?;
         inventory.pools.iter().try_for_each(|pool| inventory.check_route(pool))?;
         check_names("model", inventory.models.keys())?;
         inventory.check_models(&cranes)?;
@@ -384,6 +393,7 @@ impl Inventory {
         inventory.check_revoked()?;
         inventory.check_targets()?;
         inventory.tunnel.iter().try_for_each(|tunnel| tunnel.check(&cranes))?;
+        inventory.own_names = inventory.read_names(&cranes)?;
         Ok(inventory)
     }
 

@@ -16,7 +16,6 @@ use super::deployment::Deployment;
 use super::inventory::Inventory;
 use super::keys::FleetKey;
 use super::machines::Machine;
-use super::migration;
 use super::output::{Change, Output};
 use super::plan::Plan;
 use super::ports::PortHistory;
@@ -24,6 +23,7 @@ use super::retired::Retired;
 use super::succession::Succession;
 use super::targets::TargetGroup;
 use super::thefts::{may_mean_a_host, unknown_cranes, unknown_pasts};
+use super::{effects, migration};
 use crate::secrets::{self, Durability};
 
 /// Its name in the output.
@@ -236,7 +236,10 @@ impl Ledger {
         inventory: &Inventory,
         output: &Output,
     ) -> Result<Vec<ConfigError>, ConfigError> {
-        inventory.compare_ports(output.ports(self.origin == Origin::NewFleet), &mut self.ports)
+        // A run that leaves out every crane writes only the relays' files.
+        let had_centres = self.origin != Origin::Kept || !self.deployed.keys.is_empty();
+        let deployed = output.ports(self.origin == Origin::NewFleet);
+        inventory.compare_ports(deployed, had_centres, &mut self.ports)
     }
 
     /// Judges a run, and enters it unless that brings a secret back or could move a crane. Returns the warnings.
@@ -351,6 +354,17 @@ impl Ledger {
         self.files.retain(|name, _| plan.has(name) || !name.starts_with("centres/"));
         self.deployed = plan.deployment;
         self.save(output).context("run this again before you deploy")
+    }
+
+    /// Prints what the run that it has entered would do, in place of a [`commit`](Self::commit).
+    pub fn show_effects(
+        mut self,
+        inventory: &Inventory,
+        output: &Output,
+        plan: &Plan<'_>,
+    ) -> anyhow::Result<()> {
+        self.note_departures(output, plan);
+        effects::print(inventory, output, plan, &output.changes(inventory, plan, &self)?)
     }
 
     /// Call it before the file is replaced.

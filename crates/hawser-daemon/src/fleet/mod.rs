@@ -5,7 +5,9 @@
 
 mod copies;
 mod deployment;
+mod desk_tunnel;
 mod desks;
+mod effects;
 mod files;
 mod host_keys;
 mod inventory;
@@ -15,6 +17,7 @@ mod lock;
 mod machines;
 mod migration;
 mod models;
+mod names;
 mod numbers;
 mod output;
 mod plan;
@@ -36,3 +39,4 @@ pub use numbers::Numbers;
 pub use output::Output;
 pub use plan::plan;
 pub use status::status;
+pub use targets::{TARGETS, TargetGroup};

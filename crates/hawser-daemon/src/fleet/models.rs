@@ -11,7 +11,7 @@ use serde::Deserialize;
 use super::inventory::{Inventory, Pool};
 use super::numbers::Numbers;
 
-/// A `[model.NAME]` table. It names streams, two-way entries and pools.
+/// A `[model.NAME]` table. It names streams, two-way entries, forwards and pools.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Model {
@@ -55,9 +55,9 @@ impl Inventory {
         let pools = Vec::from_iter(
             self.pools.iter().filter(|it| it.cranes != Some(false)).map(|it| &it.name),
         );
-        let all =
-            [streams.clone(), pools.clone(), self.two_way.iter().map(|it| &it.name).collect()]
-                .concat();
+        let others =
+            self.two_way.iter().map(|it| &it.name).chain(self.forwards().map(|it| &it.name));
+        let all = [streams.clone(), pools.clone(), others.collect()].concat();
         for (name, model) in &self.models {
             let refuse = |key, message: String| {
                 Err(ConfigError::new(format!("model.{name}.{key}"), message))
@@ -76,7 +76,7 @@ impl Inventory {
                     );
                 }
             }
-            let any = "stream, two-way entry or pool";
+            let any = "stream, two-way entry, forward or pool";
             for (key, names, known, kind) in [
                 ("with", Vec::from_iter(&model.with), &all, any),
                 ("without", Vec::from_iter(&model.without), &all, any),
@@ -115,7 +115,7 @@ impl<'a> CraneModel<'a> {
         self.own.map(|(name, _)| &**name)
     }
 
-    /// Whether it has the stream, the two-way entry or the pool of this name.
+    /// Whether it has the stream, the two-way entry, the forward or the pool of this name.
     pub fn has(self, name: &String) -> bool {
         match self.own {
             Some((_, own)) if own.with.contains(name) => true,

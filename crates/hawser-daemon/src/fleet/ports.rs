@@ -259,6 +259,7 @@ impl Inventory {
     pub fn compare_ports(
         &self,
         deployed: Option<Vec<Port>>,
+        had_centres: bool,
         history: &mut PortHistory,
     ) -> Result<Vec<ConfigError>, ConfigError> {
         let PortHistory { retired, unlisted_warnings } = history;
@@ -278,7 +279,7 @@ impl Inventory {
             .retain(|old| !all.iter().any(|it| old.is_of(it) && owner(it, old) == Some(old.crane)));
         retired.sort();
         retired.dedup();
-        if deployed.is_none() && !all.is_empty() {
+        if deployed.is_none() && had_centres && !all.is_empty() {
             let message = "the centres' files of the last run are missing or damaged, so their \
                 ports cannot be compared with these; if a base or a step is new, stop the \
                 centres' applications before you deploy this";

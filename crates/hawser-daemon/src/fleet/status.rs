@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Context;
 use hawser::config::Lineage;
-use rayon::ThreadPoolBuilder;
-use rayon::prelude::*;
 use serde::Deserialize;
 
 use super::deployment::machine_name;
@@ -19,6 +18,8 @@ use crate::{errln, outln};
 
 /// So many machines are asked at once. One that is switched off takes seconds.
 const AT_ONCE: usize = 256;
+/// A machine has so long to accept the connection, and to answer.
+const PATIENCE: Duration = Duration::from_secs(10);
 /// So many failures are explained.
 const MOST_REASONS: usize = 10;
 
@@ -156,11 +157,7 @@ fn share_an_address(one: &str, other: &str) -> bool {
 }
 
 fn ask_all(addresses: &[&String]) -> anyhow::Result<Vec<std::io::Result<Running>>> {
-    let ask = |address: &&String| {
-        let Ok(target) = address.parse::<Target>();
-        Ok(serde_json::from_str(&target.get("/status?peers=0")?)?)
-    };
-    let threads =
-        ThreadPoolBuilder::new().num_threads(addresses.len().clamp(1, AT_ONCE)).build()?;
-    Ok(threads.install(|| Vec::from_par_iter(addresses.par_iter().with_max_len(1).map(ask))))
+    let targets = Vec::from_iter(addresses.iter().flat_map(|it| it.parse::<Target>()));
+    let pages = Vec::from_iter(targets.iter().map(|it| (it, "/status?peers=0")));
+    Ok(Target::get_all(&pages, AT_ONCE, PATIENCE)?)
 }

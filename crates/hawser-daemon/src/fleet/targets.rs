@@ -1,9 +1,11 @@
-//! Where each machine serves its metrics: for Prometheus, and for `hawser fleet status`.
+//! Where each machine serves its metrics: for Prometheus, and for the commands that ask a whole fleet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::path::Path;
 
+use anyhow::Context;
 use hawser::config::{self, ApiEntry, ConfigError};
 use serde::{Deserialize, Serialize};
 
@@ -23,15 +25,26 @@ pub struct TargetGroup {
 
 #[derive(Serialize, Deserialize)]
 pub struct Labels {
-    instance: String,
-    group: String,
+    pub instance: String,
+    /// One of [`Machine::KINDS`].
+    pub group: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    centre: Option<String>,
+    pub centre: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     model: Option<String>,
     /// Its name within the output. Prometheus keeps no label that begins so.
     #[serde(rename = "__meta_hawser_file")]
     pub file: String,
+    /// Where a centre's host serves the API.
+    #[serde(rename = "__meta_hawser_api", skip_serializing_if = "Option::is_none")]
+    pub api: Option<String>,
+}
+
+impl TargetGroup {
+    pub fn read_all(file: &Path) -> anyhow::Result<Vec<Self>> {
+        serde_json::from_str(&config::read(file)?)
+            .with_context(|| format!("{} is damaged", file.display()))
+    }
 }
 
 impl Inventory {
@@ -135,13 +148,14 @@ impl Inventory {
                 Machine::Crane(it) => (None, self.model_of(it).name().map(str::to_owned)),
                 _ => (None, None),
             };
-            let (instance, group, file) = (machine.name(), machine.kind().into(), machine.file());
-            let labels = Labels { instance, group, centre, model, file };
+            let (instance, group, file) =
+                (self.known_as(machine), machine.kind().into(), machine.file());
+            let target = self.target(machine);
+            let api = self.api.as_ref().filter(|_| centre.is_some()).zip(target.rsplit_once(':'));
+            let api = api.map(|(api, (host, _))| format!("{host}:{}", api.listen.port()));
+            let labels = Labels { instance, group, centre, model, file, api };
             out.write_all(if index == 0 { b"\n" } else { b",\n" })?;
-            serde_json::to_writer(
-                &mut *out,
-                &TargetGroup { targets: [self.target(machine)], labels },
-            )?;
+            serde_json::to_writer(&mut *out, &TargetGroup { targets: [target], labels })?;
         }
         out.write_all(b"\n]\n")
     }

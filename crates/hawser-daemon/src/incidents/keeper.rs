@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use super::Record;
 use super::lasting::{GapId, Lasting};
 use super::store::Store;
+use super::{Entry, Record, What};
 use crate::errln;
+use crate::log::Logger;
+use crate::monitor::lineage_in_force;
 
 /// The most records that wait: two for each crane of the largest centre, and as many again, which short gaps may take.
 const WAITING: usize = 16_384;
@@ -20,7 +22,11 @@ const WARN_EVERY: Duration = Duration::from_secs(600);
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 
 /// The running thread. When this is dropped, it stores what waits, and stops.
-pub struct Keeper(pub(super) Queue);
+pub struct Keeper {
+    pub(super) queue: Queue,
+    /// From before any connection was opened, or that one's first gap would pass for the last run's sign of life.
+    start: Entry,
+}
 
 #[derive(Clone)]
 pub(super) struct Queue {
@@ -39,6 +45,7 @@ enum Task {
     Lasting(GapId, bool, Box<Record>),
     /// It has no record if there was no room for that.
     Over(GapId, Option<Box<Record>>),
+    Entry(Box<Entry>),
     Stop(mpsc::Sender<()>),
 }
 
@@ -48,19 +55,46 @@ impl Keeper {
         let queue = Queue { tasks, counts: counts.clone() };
         let thread = std::thread::Builder::new().name("incidents".into());
         thread.spawn(move || keep(&store, &waiting, &counts))?;
-        Ok(Self(queue))
+        Ok(Self { queue, start: Entry::of_process(What::Started(None)) })
+    }
+
+    /// Call it once the service has started, and before its first line is written.
+    pub fn keep_history(&self, logger: &Logger) {
+        let queue = self.queue.clone();
+        queue.add_entry(self.start.clone());
+        logger.show_lines_to(move |line| {
+            Entry::of_line(line).into_iter().for_each(|it| queue.add_entry(it))
+        });
+    }
+
+    pub fn note_stop(&self) {
+        self.queue.add_entry(Entry::of_process(What::Stopped));
     }
 }
 
 impl Drop for Keeper {
     fn drop(&mut self) {
         let (done, wait) = mpsc::channel();
-        self.0.tasks.send(Task::Stop(done)).ok();
+        self.queue.tasks.send(Task::Stop(done)).ok();
         wait.recv_timeout(STOP_WITHIN).ok();
     }
 }
 
 impl Queue {
+    /// Only a fleet's commands ask for these.
+    fn add_entry(&self, entry: Entry) {
+        if lineage_in_force().is_none() {
+            return;
+        }
+        let most = if entry.is_frequent() { WAITING / 2 } else { 2 * WAITING };
+        if self.counts.waiting.load(Relaxed) < most {
+            self.counts.waiting.fetch_add(1, Relaxed);
+            self.tasks.send(Task::Entry(entry.into())).ok();
+        } else {
+            self.counts.dropped.fetch_add(1, Relaxed);
+        }
+    }
+
     pub fn add(&self, id: GapId, record: Record, is_over: bool, grows: bool) {
         let waiting = self.counts.waiting.load(Relaxed);
         let has_room = waiting < if record.is_long() { WAITING } else { WAITING / 2 };
@@ -92,9 +126,10 @@ fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
             Some(_) => tasks.recv_timeout(ALIVE_EVERY).ok(),
             None => tasks.recv().ok(),
         };
-        counts
-            .waiting
-            .fetch_sub(matches!(task, Some(Task::Lasting(..) | Task::Over(..))).into(), Relaxed);
+        counts.waiting.fetch_sub(
+            matches!(task, Some(Task::Lasting(..) | Task::Over(..) | Task::Entry(_))).into(),
+            Relaxed,
+        );
         match task {
             Some(Task::Lasting(id, grows, record)) => {
                 check(store.add_lasting(&mut lasting, id, grows, *record))
@@ -104,6 +139,7 @@ fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
                 lasting.iter_mut().for_each(|it| it.remove(&id));
                 lasting.take_if(|it| it.is_empty());
             }
+            Some(Task::Entry(entry)) => check(store.add_entry(&entry)),
             Some(Task::Stop(_done)) => return,
             None => {}
         }

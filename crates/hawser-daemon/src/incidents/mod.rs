@@ -1,6 +1,7 @@
 //! What becomes of the [recorders'](hawser::recorder) news: a line in the log, and for an incident also a record on the
-//! disk, which `hawser explain` draws.
+//! disk, which `hawser explain` draws. A fleet's machines also keep the lines that tell why, as their [`History`].
 
+mod history;
 mod keeper;
 mod lasting;
 mod page;
@@ -17,6 +18,7 @@ use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::history::{Entry, Excerpt, History, Query, What};
 pub use self::keeper::Keeper;
 use self::keeper::Queue;
 pub use self::page::Page;
@@ -70,7 +72,12 @@ pub struct Reporter {
 impl Reporter {
     pub fn new(logger: &Logger, switchboard: Switchboard, keeper: Option<&Keeper>) -> Self {
         let limits = [(); 3].map(|()| RateLimit::new(LINES.0, LINES.1).into()).into();
-        Self { logger: logger.clone(), switchboard, limits, records: keeper.map(|it| it.0.clone()) }
+        Self {
+            logger: logger.clone(),
+            switchboard,
+            limits,
+            records: keeper.map(|it| it.queue.clone()),
+        }
     }
 
     /// Stores an incident, and gives it as the log has it.

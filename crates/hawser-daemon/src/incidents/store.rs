@@ -1,4 +1,4 @@
-//! The incidents on the disk: lines of JSON in four files of bounded size.
+//! The incidents on the disk: lines of JSON in four files of bounded size. Each process has four smaller ones for its entries.
 //!
 //! Long gaps have files of their own, so that many short ones cannot push them out. Several processes may share a store.
 //! Nothing is synced, since nothing depends on it, and a line that a crash has torn is skipped.
@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use hawser::config::EndpointSettings;
 
-use super::Record;
 use super::lasting::{self, GapId, Lasting};
+use super::{Entry, Record};
 
 /// A file is full at this size.
 const FILE_BYTES: u64 = 16 << 20;
@@ -25,14 +25,24 @@ const SPARE_BYTES: u64 = 64 << 20;
 const FILES: [[&str; 2]; 2] =
     [["short.old.jsonl", "short.jsonl"], ["long.old.jsonl", "long.jsonl"]];
 
+/// A file of entries has this share of that size, which holds some 12,000.
+const ENTRIES_SHARE: u64 = 8;
+
+#[derive(Clone)]
 pub struct Store {
     directory: PathBuf,
+    /// What tells this process from the others that may share it, also across a restart.
+    process: String,
     file_bytes: u64,
 }
 
 impl Store {
     pub fn in_state_directory(directory: &Path) -> Self {
-        Self { directory: directory.join("incidents"), file_bytes: FILE_BYTES }
+        Self {
+            directory: directory.join("incidents"),
+            process: String::new(),
+            file_bytes: FILE_BYTES,
+        }
     }
 
     /// `hawser explain` looks in systemd's directory, so that comes first, and then the first one that a peer names.
@@ -40,10 +50,10 @@ impl Store {
         let usual = settings.state_directory.as_ref();
         let mut named = settings.peers.iter().filter_map(|it| it.state_directory.as_ref());
         let has_systemds = std::env::var_os("STATE_DIRECTORY").is_some_and(|it| !it.is_empty());
-        named
-            .find(|&it| !has_systemds && Some(it) != usual)
-            .or(usual)
-            .map(|it| Self::in_state_directory(it))
+        named.find(|&it| !has_systemds && Some(it) != usual).or(usual).map(|it| Self {
+            process: settings.metrics.map(|it| format!("-{it}")).unwrap_or_default(),
+            ..Self::in_state_directory(it)
+        })
     }
 
     pub(super) fn add(&self, record: Record) -> io::Result<()> {
@@ -89,33 +99,70 @@ impl Store {
         Ok(lock)
     }
 
+    pub(super) fn add_entry(&self, entry: &Entry) -> io::Result<()> {
+        let (_lock, line) = (self.lock()?, format!("\n{}\n", serde_json::to_string(entry)?));
+        append(self.entry_files(entry.is_frequent()), self.file_bytes / ENTRIES_SHARE, &line)
+    }
+
     fn append(&self, record: Record) -> io::Result<()> {
-        let names = FILES[usize::from(record.is_long())];
-        let [full, current] = names.map(|name| self.directory.join(name));
-        let line = line(record)?;
-        if fs::metadata(&current).is_ok_and(|it| it.len() + line.len() as u64 > self.file_bytes) {
-            fs::rename(&current, full)?;
+        let files = FILES[usize::from(record.is_long())].map(|name| self.directory.join(name));
+        append(files, self.file_bytes, &line(record)?)
+    }
+
+    fn entry_files(&self, are_frequent: bool) -> [PathBuf; 2] {
+        let kind = if are_frequent { "links" } else { "control" };
+        [".old", ""].map(|age| self.directory.join(format!("{kind}{}{age}.jsonl", self.process)))
+    }
+
+    /// This process's, in no order.
+    pub(super) fn entries(&self) -> io::Result<Vec<Entry>> {
+        let (files, mut entries) = ([false, true].map(|it| self.entry_files(it)), Vec::new());
+        for file in files.as_flattened() {
+            for_each_line(file, |line| entries.extend(serde_json::from_slice::<Entry>(line)))?;
         }
-        File::options().create(true).append(true).open(current)?.write_all(line.as_bytes())
+        Ok(entries)
     }
 
     /// All that it has of one peer, in no order.
     pub fn of_peer(&self, peer: &str) -> io::Result<Vec<Record>> {
-        let (start, mut records) =
-            (format!("{{\"peer\":{},", serde_json::to_string(peer)?), Vec::new());
+        let mut records = Vec::new();
+        self.for_each_record(|it| it == peer, |it| records.push(it))?;
+        Ok(records)
+    }
+
+    pub(super) fn for_each_record(
+        &self,
+        is_wanted: impl Fn(&str) -> bool,
+        mut take: impl FnMut(Record),
+    ) -> io::Result<()> {
+        let peer = |line: &[u8]| {
+            let rest = line.strip_prefix(br#"{"peer":"#)?;
+            serde_json::Deserializer::from_slice(rest).into_iter::<String>().next()?.ok()
+        };
         for name in FILES.as_flattened() {
-            let file = match File::open(self.directory.join(name)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                opened => opened?,
-            };
-            for line in BufReader::new(file).split(b'\n') {
-                let line = Some(line?).filter(|it| it.starts_with(start.as_bytes()));
-                records.extend(line.and_then(|it| Record::parse(&it)));
-            }
+            for_each_line(&self.directory.join(name), |line| {
+                let wanted = peer(line).filter(|it| is_wanted(it));
+                wanted.and_then(|_| Record::parse(line)).into_iter().for_each(&mut take);
+            })?;
         }
         let lasting = lasting::entries(&self.directory.join(LASTING));
-        records.extend(lasting.flat_map(|it| lasting::read(&it)).filter(|it| it.peer == peer));
-        Ok(records)
+        lasting.flat_map(|it| lasting::read(&it)).filter(|it| is_wanted(&it.peer)).for_each(take);
+        Ok(())
+    }
+}
+
+fn append([full, current]: [PathBuf; 2], most_bytes: u64, line: &str) -> io::Result<()> {
+    if fs::metadata(&current).is_ok_and(|it| it.len() + line.len() as u64 > most_bytes) {
+        fs::rename(&current, full)?;
+    }
+    File::options().create(true).append(true).open(current)?.write_all(line.as_bytes())
+}
+
+/// A file that is missing has none.
+fn for_each_line(file: &Path, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    match File::open(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        opened => BufReader::new(opened?).split(b'\n').try_for_each(|it| it.map(|it| take(&it))),
     }
 }
 
@@ -186,7 +233,8 @@ mod tests {
     #[test]
     fn it_stays_bounded_and_keeps_a_long_gap_through_a_flood_of_short_ones_and_a_torn_line() {
         let directory = tempfile::tempdir().unwrap();
-        let store = Store { directory: directory.path().into(), file_bytes: 2_000 };
+        let store =
+            Store { directory: directory.path().into(), process: String::new(), file_bytes: 2_000 };
         fs::write(directory.path().join("long.jsonl"), b"{\"peer\":\"a\",\"inci\xff").unwrap();
         store.add(record("a", 500)).unwrap();
         (0..500).for_each(|index| store.add(record("ab", index % 100)).unwrap());

@@ -19,6 +19,6 @@ pub(super) fn file_in_force() -> Option<String> {
     IN_FORCE.lock().0.map(|it| it.to_string())
 }
 
-pub(super) fn lineage_in_force() -> Option<String> {
+pub(crate) fn lineage_in_force() -> Option<String> {
     IN_FORCE.lock().1.as_ref().map(Lineage::to_string)
 }

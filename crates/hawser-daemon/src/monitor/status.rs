@@ -439,7 +439,7 @@ impl PeerStatus {
 
     /// Whether it is between a desk and a host that share no crane.
     pub fn is_unused(&self) -> bool {
-        self.streams.iter().any(|it| it.unused)
+        self.of_desk && self.streams.iter().any(|it| it.unused)
     }
 
     /// Whether this end has the connection: it hears the peer, and is no standby.

@@ -1,11 +1,13 @@
 //! One request to a process, and its answer.
 
+use std::io;
+use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
-use std::sync::{LazyLock, mpsc};
+use std::sync::LazyLock;
 use std::time::Duration;
-use std::{io, thread};
 
 use axum::http::{Method, Request, StatusCode, header};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Bytes;
 use hyper_util::rt::TokioIo;
@@ -13,7 +15,9 @@ use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::tls::{self, Identity};
@@ -39,44 +43,39 @@ pub enum Location {
 type Answer = (StatusCode, Bytes);
 
 impl Location {
+    /// A local socket is connected at once, since that may block. Inside the runtime it would hold up the requests of all
+    /// other threads.
     pub fn ask(
         &self,
         method: Method,
         page: &str,
         body: String,
         patience: Duration,
-    ) -> io::Result<Answer> {
-        let host = match self {
-            Self::Local { .. } => "localhost",
-            Self::Plain(address) | Self::Tls(address, _) => address,
+    ) -> impl Future<Output = io::Result<Answer>> {
+        let (host, local) = match self {
+            Self::Local { socket, .. } => ("localhost", Some(connect_local(socket))),
+            Self::Plain(address) | Self::Tls(address, _) => (address.as_str(), None),
         };
         let request = Request::builder().method(method).uri(page).header(header::HOST, host);
         let request = request.header(header::CONTENT_TYPE, "application/json").body(body);
-        let request = request.map_err(io::Error::other)?;
-        match self {
-            Self::Local { socket, .. } => {
-                let socket = connect_local(socket)?;
+        async move {
+            let request = request.map_err(io::Error::other)?;
+            if let Some(socket) = local.transpose()? {
                 socket.set_nonblocking(true)?;
-                wait(patience, async {
-                    exchange(tokio::net::UnixStream::from_std(socket)?, request).await
-                })
+                let socket = tokio::net::UnixStream::from_std(socket)?;
+                return within(patience, exchange(socket, request)).await;
             }
-            Self::Plain(address) => {
-                let socket = connect(address)?;
-                wait(patience, async {
-                    exchange(tokio::net::TcpStream::from_std(socket)?, request).await
-                })
-            }
-            Self::Tls(address, Identity(config)) => {
-                let socket = connect(address)?;
-                let name = host.rsplit_once(':').map_or(host, |it| it.0).trim_matches(['[', ']']);
-                let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
-                wait(patience, async {
-                    let socket = tokio::net::TcpStream::from_std(socket)?;
-                    let socket = TlsConnector::from(config.clone()).connect(name, socket).await;
-                    exchange(socket.map_err(|it| cause(&it))?, request).await
-                })
-            }
+            let socket = connect(host).await?;
+            let Self::Tls(_, Identity(config)) = self else {
+                return within(patience, exchange(socket, request)).await;
+            };
+            let name = host.rsplit_once(':').map_or(host, |it| it.0).trim_matches(['[', ']']);
+            let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
+            within(patience, async {
+                let socket = TlsConnector::from(config.clone()).connect(name, socket).await;
+                exchange(socket.map_err(|it| cause(&it))?, request).await
+            })
+            .await
         }
     }
 }
@@ -90,38 +89,48 @@ pub fn connect_local(name: &str) -> io::Result<UnixStream> {
     Ok(socket.into())
 }
 
-fn connect(address: &str) -> io::Result<std::net::TcpStream> {
-    let socket = first_to_answer(hawser::config::look_up(address)?)?;
-    socket.set_nonblocking(true).and(socket.set_nodelay(true)).and(Ok(socket))
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let name = address.to_owned();
+    let addresses = match address.parse() {
+        Ok(address) => vec![address],
+        Err(_) => tokio::task::spawn_blocking(move || hawser::config::look_up(&name)).await??,
+    };
+    let socket = first_to_answer(addresses).await?;
+    socket.set_nodelay(true).and(Ok(socket))
 }
 
-fn first_to_answer(addresses: Vec<std::net::SocketAddr>) -> io::Result<std::net::TcpStream> {
-    let (answer, answers) = mpsc::channel();
-    let mut last = Err(io::ErrorKind::NotFound.into());
+async fn first_to_answer(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut tries, mut last) = (FuturesUnordered::new(), Err(io::ErrorKind::NotFound.into()));
+    let timed_out = |_| io::Error::new(io::ErrorKind::TimedOut, "connection timed out");
     for address in addresses {
-        let answer = answer.clone();
-        thread::spawn(move || {
-            answer.send(std::net::TcpStream::connect_timeout(&address, ANSWER_TIMEOUT))
+        tries.push(async move {
+            timeout(ANSWER_TIMEOUT, TcpStream::connect(address)).await.map_err(timed_out)?
         });
-        last = answers.recv_timeout(NEXT_ADDRESS_AFTER).unwrap_or(last);
+        last = timeout(NEXT_ADDRESS_AFTER, tries.next()).await.ok().flatten().unwrap_or(last);
         if last.is_ok() {
             return last;
         }
     }
-    drop(answer);
     while last.is_err()
-        && let Ok(next) = answers.recv()
+        && let Some(next) = tries.next().await
     {
         last = next;
     }
     last
 }
 
-fn wait(patience: Duration, work: impl Future<Output = io::Result<Answer>>) -> io::Result<Answer> {
-    let runtime = RUNTIME.as_ref().map_err(|it| io::Error::new(it.kind(), it.to_string()))?;
+/// Drives requests on this thread.
+pub fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    RUNTIME.as_ref().map_err(|it| io::Error::new(it.kind(), it.to_string()))?.block_on(work)
+}
+
+pub async fn within<T>(
+    patience: Duration,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
     let silent =
         |_| io::Error::new(io::ErrorKind::TimedOut, "it does not answer; it may be paused");
-    runtime.block_on(async { tokio::time::timeout(patience, work).await }).map_err(silent)?
+    timeout(patience, work).await.map_err(silent)?
 }
 
 async fn exchange(
@@ -172,7 +181,10 @@ mod tests {
         rustix::net::listen(&full, 0).unwrap();
         let _queued = TcpStream::connect(addresses[0]).unwrap();
         let began = Instant::now();
-        assert_eq!(first_to_answer(addresses.into()).unwrap().peer_addr().unwrap(), addresses[1]);
+        assert_eq!(
+            block_on(first_to_answer(addresses.into())).unwrap().peer_addr().unwrap(),
+            addresses[1]
+        );
         assert!(began.elapsed() < ANSWER_TIMEOUT);
     }
 }

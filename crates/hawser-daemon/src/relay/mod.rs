@@ -52,6 +52,7 @@ impl Relay {
             many_peers: true,
             free_bind: true,
             probes_mtu: true,
+            urgent: &hawser_worker::URGENT_PATTERN,
             ..Options::default()
         };
         let sockets = Socket::bind_group(address, &options, threads, STEERING_KEY)

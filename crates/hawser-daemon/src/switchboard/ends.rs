@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hawser::config::{Rtp, StreamSettings};
+
 use super::NOBODY;
 use super::queue::Queue;
 use super::source::Source;
@@ -23,6 +25,8 @@ pub(super) struct Output {
     pub queue: Arc<Queue>,
     /// An empty message in it asks a camera for a keyframe.
     is_rtcp: bool,
+    /// A desk that only watches gets nothing in it.
+    is_for_driver: bool,
     from: Option<Arc<Source>>,
     /// A reload has closed its stream, and its queue waits for the next of that name.
     pub is_vacant: bool,
@@ -31,6 +35,11 @@ pub(super) struct Output {
 impl Ends {
     pub fn is_empty(&self) -> bool {
         self.sources.is_empty() && self.outputs.is_empty()
+    }
+
+    /// Those of its streams, in both directions.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.sources.keys().chain(self.outputs.keys())
     }
 
     /// For a crane: whether its desks can get anything of it at this host.
@@ -80,9 +89,17 @@ impl Ends {
         }
     }
 
-    /// For a desk: gives it those of the crane's streams that it does not have yet, in new epochs.
-    pub fn watch(&mut self, crane: &Self) {
+    /// For a desk: gives it those of the crane's streams that it does not have yet, in new epochs. Unless it `drives`, it
+    /// loses those that are only for the driver.
+    pub fn watch(&mut self, crane: &Self, drives: bool) {
         for (name, output) in &mut self.outputs {
+            if output.is_for_driver && !drives {
+                output.unplug();
+                if output.queue.origin() != NOBODY {
+                    output.queue.renew(NOBODY);
+                }
+                continue;
+            }
             let is_new =
                 |it: &&Arc<_>| output.from.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
             if let Some(source) = crane.sources.get(name).filter(is_new) {
@@ -112,8 +129,10 @@ impl Ends {
 }
 
 impl Output {
-    pub fn new(queue: Arc<Queue>, is_rtcp: bool) -> Self {
-        Self { queue, is_rtcp, from: None, is_vacant: false }
+    pub fn new(queue: Arc<Queue>, stream: &StreamSettings) -> Self {
+        let (is_rtcp, is_for_driver) =
+            (stream.rtp == Some(Rtp::Control), stream.desk_tunnel.is_some());
+        Self { queue, is_rtcp, is_for_driver, from: None, is_vacant: false }
     }
 
     fn plug(&mut self, source: &Arc<Source>, wanted: Option<u16>) {

@@ -6,12 +6,18 @@ use hawser_proto::{Seq, Time};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::access::Access;
+
 /// From a host.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct HostNote {
     pub offer: Offer,
     /// What the host calls the desk, for the desk's log.
     pub desk: String,
+    /// For the direct drive that it offers.
+    pub access: Option<Access>,
+    /// It wants a copy of what the desk gets directly. The number changes with each new watcher.
+    pub copy: Option<u32>,
 }
 
 /// From a desk.
@@ -20,6 +26,20 @@ pub(super) struct DeskNote {
     pub claim: Claim,
     /// The crane that it has from any host, if it gets nothing of that.
     pub unserved: Option<String>,
+    /// It drives directly, from this [distance](hawser_control::DriveTerms::distance).
+    pub distance_ns: Option<u64>,
+    /// The host's last word on that. It is repeated until this agrees.
+    pub copy: Option<u32>,
+    pub ends: Vec<End>,
+}
+
+/// Where a stream of commands has ended in a desk's last direct drive, if the crane may not know. Its host tells it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct End {
+    pub crane: u16,
+    pub stream: String,
+    pub epoch: u64,
+    pub next: u64,
 }
 
 /// Reads the notes of one epoch.

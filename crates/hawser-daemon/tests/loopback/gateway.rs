@@ -16,7 +16,7 @@ use hawser_proto::Seq;
 
 use crate::test_network::{Checker, Path, TIMEOUT, V4, V6};
 use crate::test_network::{
-    eventually, message, name, peer, reserve_address_on, settings, start_relay, stream,
+    eventually, message, peer, reserve_address_on, settings, start_relay, stream,
 };
 
 /// One end of connection 1, and its lines.
@@ -247,30 +247,4 @@ fn a_reload_adds_and_removes_a_stream_without_disturbing_its_peers_other_streams
     assert_eq!(removed, [Changes { stopped: 1, ..Changes::default() }; 2]);
     first_stream_flows(&mut pair);
     assert_eq!(epochs, 1);
-}
-
-#[test]
-fn gateways_move_to_another_thread_and_account_for_every_number() {
-    let relay = start_relay(V4, 1);
-    let (mut pair, mut checker) =
-        (Pair::start(V4, &[Path::through(&relay)], true), Checker::default());
-    let mut step = |pair: &mut Pair, count| {
-        pair.send(count);
-        pair.read(|bytes| match Frame::parse(bytes).unwrap().body {
-            Body::Message { seq, payload, .. } => checker.message(1, seq, payload),
-            Body::Lost(range) => checker.lost(range),
-            _ => {}
-        });
-        (checker.next, checker.delivered)
-    };
-    for control in [&pair.console, &pair.crane].map(|end| end.gateway.control()) {
-        let mover = std::thread::spawn(move || {
-            eventually("it moves", || control.move_peer(&name(1), 1).unwrap())
-        });
-        eventually("the move ends", || step(&mut pair, 3).0 > 0 && mover.is_finished());
-        mover.join().unwrap();
-        let goal = step(&mut pair, 0).1 + 100;
-        eventually("messages get through", || step(&mut pair, 3).1 >= goal);
-    }
-    eventually("every number is accounted for", || step(&mut pair, 0).0 == pair.sent);
 }

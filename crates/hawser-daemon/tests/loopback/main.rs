@@ -3,7 +3,6 @@
 
 mod gateway;
 mod library;
-mod moving;
 mod relay;
 mod reloads;
 mod tasks;

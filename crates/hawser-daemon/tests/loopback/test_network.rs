@@ -90,6 +90,7 @@ impl Path {
                     role,
                     rate: RATE,
                     expires: 1 << 33,
+                    drive: None,
                 };
                 Route::Relays {
                     pool: relays.iter().map(named).collect(),
@@ -164,6 +165,8 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         same_host: true,
         sockets: paths.iter().enumerate().map(socket).collect(),
         streams: vec![stream(STREAM, direction)],
+        drive: Vec::new(),
+        token_version: 0,
     }
 }
 

@@ -2,4 +2,5 @@
 
 pub mod codec;
 pub mod neighbours;
+pub mod overload;
 pub mod relay;

@@ -14,13 +14,14 @@ use hawser::config::{
 };
 use hawser_daemon::log::Line;
 use hawser_proto::{
-    Console, PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TimeDelta, TokenClaims,
+    Console, PoolSecret, PrivateKey, Recode, Redundancy, Role, Route, SendConfig, TimeDelta,
+    TokenClaims,
 };
 
 use super::plan::Plan;
 use super::proxy::Way;
 use hawser_sim::scenario::{Direction, End, StreamRef};
-use hawser_sim::transport::{self, role};
+use hawser_sim::transport;
 
 /// Any free port, so that a run leaves the usual one to a real service on the same machine.
 const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));
@@ -121,7 +122,7 @@ impl ConfigWriter<'_> {
     fn peer(&self, main: usize, site: Site<'_>) -> PeerEntry {
         let key =
             |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key {}", site.run), main));
-        let role = role(site.end);
+        let role = self.0.role(site.end);
         let paths = (0..self.0.scenario.paths.len()).map(|path| self.path(main, path, site));
         let mut peer = PeerEntry {
             key: Some(Secret::Inline(key(role))),
@@ -144,12 +145,14 @@ impl ConfigWriter<'_> {
             second_public_key: None,
             number: None,
         };
-        let own = key(transport::role(End::Sender));
+        let own = key(Role::Initiator);
         peer.consoles = vec![console("own", own.public()), console("spare", spare.public())];
-        match site.end {
-            End::Sender if site.is_successor => peer.key = Some(Secret::Inline(spare)),
-            End::Sender => peer.take_waiting = true,
-            End::Receiver => (peer.public_key, peer.takeover_after) = (None, Some(TAKEOVER_AFTER)),
+        match role {
+            Role::Initiator if site.is_successor => peer.key = Some(Secret::Inline(spare)),
+            Role::Initiator => peer.take_waiting = true,
+            Role::Responder => {
+                (peer.public_key, peer.takeover_after) = (None, Some(TAKEOVER_AFTER))
+            }
         }
         peer
     }
@@ -181,16 +184,19 @@ impl ConfigWriter<'_> {
         // The route is set below, in the file's own form.
         let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
         let (connection, rate) = (self.0.connection_id(main), told.rate);
-        let mut claims = TokenClaims::new(connection, role(end), rate, u32::MAX.into());
+        let mut claims = TokenClaims::new(connection, self.0.role(end), rate, u32::MAX.into());
         claims.console = Console::from_bits((is_successor && self.0.has_spare(main)).into());
         let relays = self.0.pool(main, path).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
             address: way.address(process, main, path, relay).to_string(),
         });
+        let mut min_delays = [told.min_delay, told.min_delay_back];
+        // They count from the initiator.
+        min_delays.rotate_left(self.0.centre_end() as usize);
         PathEntry {
             mtu: Some(told.mtu),
-            min_delay: Some(told.min_delay),
-            min_delay_back: Some(told.min_delay_back),
+            min_delay: Some(min_delays[0]),
+            min_delay_back: Some(min_delays[1]),
             metered: Some(told.metered),
             relays: Some(relays.collect()),
             token: Some(Secret::Inline(self.pool_secret(path).issue(claims))),

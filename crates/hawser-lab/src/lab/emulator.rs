@@ -143,8 +143,7 @@ fn prepare(
         }
         let job = Job::beside(hop);
         let name = format!("the {hop} endpoint");
-        let process =
-            Process::service(&settings.program, name, &["endpoint".as_ref()], &config, None)?;
+        let process = Process::service(settings, name, &["endpoint".as_ref()], &config, None)?;
         let targets = vec![scenario::Process::End { stream: 0, end }];
         services.push(Service { process, job, targets, is_successor: false, socket: None });
     }

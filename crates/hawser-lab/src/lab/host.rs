@@ -15,7 +15,6 @@ use nix::unistd::Pid;
 use super::cluster::clocks::Clocks;
 use super::cluster::inferred_sends::InferredSendLog;
 use super::cluster::placement::Placement;
-use super::cluster::watchdog;
 use super::config_files::stream_of;
 use super::console::{self, Console, Entry};
 use super::crane::{self, Crane, ProgressCounters};
@@ -28,7 +27,8 @@ use super::run_state::{self, RunState};
 use super::services::{self, MOST_CONNECTING, Service};
 use super::shared_checker::SharedChecker;
 use super::usage::{Job, Ticks, Usage};
-use super::{Progress, Settings};
+use super::watchdog::Watchdog;
+use super::{Progress, Settings, Started};
 use crate::process::Reading;
 use crate::process::log_lines;
 use hawser_sim::checker::Checker;
@@ -43,6 +43,8 @@ const LEAD: Nanos = 250 * MILLI;
 /// How long the hosts of a cluster continue after the end, so that the last losses are reported.
 /// They have no channel to agree on when to stop.
 const LINGER: Nanos = 3 * SECOND;
+/// The clocks' check keeps a doubt for less than this.
+const CHECKED_WITHIN: Nanos = 3 * SECOND;
 /// The most readings of each process's memory.
 const READINGS: u64 = 60;
 
@@ -82,6 +84,8 @@ pub fn play(
     settings: &Settings,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Record> {
+    let with_losses = placement.map(|it| it.cluster.plan_losses(plan.clone())).transpose()?;
+    let plan = with_losses.as_ref().unwrap_or(plan);
     plan.check()?;
     placement.map_or(Ok(()), |placement| placement.cluster.check(plan))?;
     hawser_io::raise_file_limit()?;
@@ -102,10 +106,8 @@ pub fn play(
     let mut record = Record::new(plan.clone(), placement.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
     for (stream, checker) in host.checkers {
-        let verdict = checker.finish(now());
-        if stream.also.is_none() {
-            record.streams.insert(stream.main, StreamRecord::new(&plan.scenario, &verdict));
-        }
+        let (verdict, listing) = checker.finish(now());
+        record.streams.push(StreamRecord::new(stream, &verdict, listing.unwrap_or_default()));
         record.verdict.merge(&verdict);
     }
     record.alarms = host.log.into_inner()?.alarms;
@@ -120,16 +122,23 @@ fn checkers<'a>(
 ) -> BTreeMap<StreamRef, SharedChecker<'a>> {
     let (scenario, incidents) = (&plan.scenario, plan.incidents());
     let checker = |stream: StreamRef| {
-        let remote = clocks.map(|clocks| {
+        let senders = clocks.map(|clocks| clocks.senders_of(stream));
+        let remote = senders.map(|(peer, spare)| {
             let sender =
                 Process::End { stream: stream.main, end: scenario.stream(stream).source() };
-            let own = incidents.iter().filter(|incident| incident.process == sender);
+            let own =
+                incidents.iter().filter(|incident| incident.process == sender && spare.is_none());
             let own = own.flat_map(|it| {
                 plan.as_checked(sender, it.change).into_iter().map(|change| (it.at, change))
             });
-            (InferredSendLog::new(scenario, stream, own.collect()), clocks.sender_of(stream))
+            (InferredSendLog::new(scenario, stream, own.collect()), peer)
         });
-        SharedChecker::new(Checker::new(scenario, stream), run_state, remote)
+        let mut checker = Checker::new(scenario, stream);
+        if plan.has_spare(stream.main) {
+            checker = checker.with_spare(plan.centre_end());
+        }
+        let checker = if plan.stall_ms.is_some() { checker.listed() } else { checker };
+        SharedChecker::new(checker, run_state, remote).with_spare(senders.and_then(|it| it.1))
     };
     layout.sinks.iter().map(|&stream| (stream, checker(stream))).collect()
 }
@@ -146,15 +155,15 @@ impl<'a> Host<'a> {
         let stop_guard = run_state.stop_guard();
         let prober = self.clocks.map(|clocks| clocks.prober(plan)).transpose()?;
         let prober = prober.map(|prober| scope.spawn(|| prober.run(run_state)));
-        // On one machine the proxies' threads see the stalls, and nothing may disturb the CPU figures.
-        let watch = || watchdog::watch(run_state, plan.scenario.end());
-        let watchdog = self.clocks.map(|_| scope.spawn(watch));
+        let watchdog = plan.stall().map(Watchdog::new).transpose()?;
+        let watchdog =
+            watchdog.map(|it| scope.spawn(move || it.watch(run_state, plan.scenario.end())));
 
         let crane = |(&stream, checker)| Ok((stream, Crane::new(stream, layout.home, checker)?));
         let mut cranes = self.checkers.iter().map(crane).collect::<Result<_>>()?;
         let mut processes = self.prepare(&mut cranes)?;
         // An application does half of the work of a proxy, or less.
-        let [near, far] = End::BOTH.map(|end| plan.work(layout.streams(end)));
+        let [near, far] = End::BOTH.map(|end| plan.work(&layout.streams(end)));
         let threads = Settings::lab_threads(near.max(far) / 2.0, false);
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
         let listeners = run_state::round_robin(cranes.into_values().collect(), threads);
@@ -167,20 +176,22 @@ impl<'a> Host<'a> {
         self.start_services(scope, &mut processes)?;
 
         let origin = self.await_start(&mut processes)?;
-        let consoles = layout.sources.iter().map(|(&stream, &gateway)| {
-            let entry = |gateway, later| {
-                self.senders.of(stream, later).map_or(Entry::Gateway(gateway), Entry::Ring)
-            };
-            let successor =
-                layout.successors.get(&stream).map(|&new| (plan.handover_time(), entry(new, true)));
-            Console::new(
-                &plan.scenario,
-                stream,
-                entry(gateway, false),
-                successor,
-                self.first_hand(stream),
-            )
-        });
+        // A spare on another host than the first sender has a console of its own, which plays from the start.
+        let first = layout.sources.iter().map(|it| (it, false));
+        let apart =
+            layout.successors.iter().filter(|(stream, _)| !layout.sources.contains_key(stream));
+        let consoles =
+            first.chain(apart.map(|it| (it, true))).map(|((&stream, &gateway), is_spare)| {
+                let entry = |gateway, later| {
+                    self.senders.of(stream, later).map_or(Entry::Gateway(gateway), Entry::Ring)
+                };
+                let successor = layout
+                    .successors
+                    .get(&stream)
+                    .map(|&new| (plan.handover_time(), entry(new, true)));
+                let (entry, checker) = (entry(gateway, is_spare), self.first_hand(stream));
+                Console::new(&plan.scenario, stream, entry, successor, checker)
+            });
         let play =
             |consoles| scope.spawn(move || console::play(consoles, layout.home, origin, run_state));
         let players = run_state::round_robin(consoles.collect(), threads).into_iter().map(play);
@@ -193,6 +204,13 @@ impl<'a> Host<'a> {
         record.machine = ticks.since();
         run_state::join(players)?.iter().for_each(|load| record.load.merge(load));
         self.await_settling(&mut processes, origin)?;
+        // A ring names all that is unchecked as late when its endpoint is killed.
+        run_state.is_settled.store(true, Relaxed);
+        let give_up = now() + CHECKED_WITHIN;
+        while self.settings.rings && now() < give_up && !listeners.iter().all(|it| it.is_finished())
+        {
+            self.wait_until(&mut processes, now() + TICK)?;
+        }
 
         for proxy in &mut processes.proxies {
             record.proxy_stats.merge(&proxy.finish()?);
@@ -205,7 +223,6 @@ impl<'a> Host<'a> {
         record.proxy_stats.drops += layout.namespaces.as_ref().map_or(0, |it| it.drops());
         record.runs_are_sends = layout.namespaces.is_none();
         record.stalls = run_state::join(watchdog)?.pop().unwrap_or_default();
-        record.stalls.merge(&record.proxy_stats.thread_stalls);
         if let (Some(clocks), Some(probes)) = (self.clocks, run_state::join(prober)?.pop()) {
             record.probes = clocks.label(probes);
         }
@@ -317,6 +334,10 @@ impl<'a> Host<'a> {
             }
         };
         self.run_state.origin.get_or_init(|| origin);
+        if let Some(listener) = &self.settings.started {
+            let all = processes.services.iter().filter_map(|it| Some((it.job, it.process.pid()?)));
+            listener.send(Started { origin, processes: all.collect() }).ok();
+        }
         self.layout.inside.iter().try_for_each(|folder| folder.start(origin))?;
         for proxy in &mut processes.proxies {
             proxy.process.tell(&ProxyCommand::Start(origin))?;
@@ -334,9 +355,13 @@ impl<'a> Host<'a> {
         progress: &mut dyn FnMut(Progress),
     ) -> Result<()> {
         let scenario = &self.plan.scenario;
+        // A host that is to be destroyed must run until it is.
+        let is_lost = record.cluster().is_some_and(|it| it.losses.contains_key(&record.host()));
+        let is_its_loss = |it: &Incident| is_lost && matches!(it.process, Process::End { .. });
+        let mut incidents =
+            self.plan.incidents().into_iter().filter(|it| !is_its_loss(it)).peekable();
         let Record { usage, machine_by_second, .. } = record;
         usage.extend(processes.read().map(|(job, first)| Usage::new(job, first)));
-        let mut incidents = self.plan.incidents().into_iter().peekable();
         let (end, seconds) = (scenario.traffic_end(), scenario.traffic_end().div_ceil(SECOND));
         for second in 1..=seconds {
             let (elapsed, ticks) = (end.min(second * SECOND), Ticks::now());
@@ -386,7 +411,8 @@ impl<'a> Host<'a> {
     /// Waits until the last losses have been numbered, or should have been.
     fn await_settling(&self, processes: &mut Processes, origin: Nanos) -> Result<()> {
         let end = origin + self.plan.scenario.end();
-        let give_up = end + if self.clocks.is_some() { LINGER } else { DRIVER_TIMEOUT };
+        // A full ring holds its console up, so the last send may be long after its time.
+        let give_up = end.max(now()) + if self.clocks.is_some() { LINGER } else { DRIVER_TIMEOUT };
         let settled = |checker: &SharedChecker<'_>| checker.lock().is_settled(now());
         // Only the host that checks a stream knows when its sender and relays may stop.
         let serves_others = self.clocks.is_some();
@@ -423,7 +449,7 @@ impl<'a> Host<'a> {
         let sent_here =
             stream_of(&line).filter(|&it| self.plan.scenario.stream(it).source() == end);
         match (line.event, sent_here) {
-            (Event::NewEpoch { .. }, Some(stream)) => {
+            (Event::NewEpoch { .. }, Some(stream)) if self.layout.sources.contains_key(&stream) => {
                 self.log().senders_up.insert(stream);
             }
             (Event::Alarm { alarm, .. }, _) => {

@@ -3,7 +3,6 @@
 //! That saves two passes through the kernel on each hop, so more cranes fit on a machine. But the links' time counts
 //! as the transport's. The lab and the processes meet in a folder, which has the plan, the start, and the links' tallies.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
@@ -17,9 +16,9 @@ use hawser_proto::ConnectionId;
 use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire};
 use hawser_sim::scenario::{Direction, End, Hop};
 use hawser_sim::time::{MILLI, Nanos};
-use hawser_sim::transport::role;
 use hawser_wire::format::Header;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::{NamedTempFile, TempDir};
@@ -98,14 +97,14 @@ pub fn play_links_inside(folder: PathBuf, is_relay: bool) -> io::Result<()> {
 struct Lab {
     folder: PathBuf,
     plan: Plan,
-    streams: HashMap<ConnectionId, usize>,
+    streams: FxHashMap<ConnectionId, usize>,
     is_relay: bool,
 }
 
 impl Lab {
     /// The link that has brought a datagram with this header. All the streams on a shared hop count as the first.
     fn link_of(&self, header: Header) -> Option<LinkId> {
-        let is_forward = header.towards == role(End::Receiver);
+        let is_forward = header.towards == self.plan.role(End::Receiver);
         let direction = if is_forward { Direction::Forward } else { Direction::Back };
         let hop = if is_forward == self.is_relay { Hop::Near } else { Hop::Far };
         let is_shared = self.plan.scenario.paths.get(header.path)?.is_shared(hop);
@@ -123,7 +122,7 @@ struct Links {
     lab: Arc<Lab>,
     timer: TimerFd,
     read_interval: Nanos,
-    places: HashMap<LinkId, usize>,
+    places: FxHashMap<LinkId, usize>,
     links: Vec<Link<Envelope>>,
     /// When each link next has work, and when the last datagram entered any.
     wakeups: Vec<Nanos>,

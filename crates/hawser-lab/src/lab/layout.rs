@@ -1,11 +1,10 @@
 //! Which streams and relays one host runs, and at which addresses. In a lab on one machine, one
 //! host runs everything.
 
-use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use super::Settings;
 use super::cluster::placement::{Placement, Role};
@@ -13,13 +12,8 @@ use super::cluster::tunnel::Tunnels;
 use super::inside::Folder;
 use super::namespaces::{self, Namespaces};
 use super::plan::Plan;
-use super::sockets::anywhere;
+use super::ports::{PORTS_END, Ports};
 use hawser_sim::scenario::{End, StreamRef};
-
-/// The ports that the lab assigns, because a restarted process must get the same port again. Some
-/// hosts use all higher ports as ephemeral ports. Loopback ports are taken from the top of the
-/// range, and network ports upwards from the host's first port.
-const PORTS: Range<u16> = 1_024..16_384;
 
 /// One host's share of a plan.
 #[derive(Debug)]
@@ -33,8 +27,10 @@ pub struct Layout {
     pub namespaces: Option<Namespaces>,
     /// The processes' folder, if they play the links.
     pub inside: Option<Folder>,
-    /// The main streams whose ends are here, by `End`. Each has a connection of its own.
-    streams: [Vec<usize>; 2],
+    /// The main streams whose ends are here from the start, by `End`. Each has a connection of its own.
+    first_ends: [Vec<usize>; 2],
+    /// Those whose ends are here after a hand-over.
+    successor_ends: [Vec<usize>; 2],
     /// The streams that are sent from here, with the address where each takes its application's
     /// messages.
     pub sources: BTreeMap<StreamRef, SocketAddr>,
@@ -48,6 +44,7 @@ pub struct Layout {
     pub pools: Vec<Vec<SocketAddr>>,
     /// The tunnels of each role's proxy, if the lab spans machines.
     tunnels: Option<[Tunnels; 3]>,
+    _ports: Ports,
 }
 
 impl Layout {
@@ -69,9 +66,7 @@ impl Layout {
             Some(_) => namespaces::HOME,
             None => Ipv4Addr::new(127, fastrand::u8(1..64), fastrand::u8(..), fastrand::u8(1..255)),
         };
-        let ports = PORTS.rev().map(|port| SocketAddr::from((home, port)));
-        let mut free = ports.filter(|address| UdpSocket::bind(address).is_ok());
-        let mut take = || free.next().context("too few ports are free on loopback");
+        let mut ports = Ports::new(home);
 
         let (all_relays, count) = (plan.relays(), plan.scenario.stream_count());
         let share = |role, everything| match placement {
@@ -80,8 +75,8 @@ impl Layout {
         };
         // With no proxy, each crane calls a relay at an address of its own, so that cranes share no trunk.
         let mut listen = || match inside {
-            Some(_) => Ok(UdpSocket::bind(anywhere(0))?.local_addr()?),
-            None => take(),
+            Some(_) => ports.on_every_address(),
+            None => ports.on_own_address(),
         };
         let relay = |index: usize| Ok((all_relays[index].0, all_relays[index].1, listen()?));
         let relays = share(Role::Relay, all_relays.len()).into_iter().map(relay);
@@ -93,45 +88,70 @@ impl Layout {
         let mut pools = vec![Vec::new(); plan.scenario.paths.len()];
         all_relays.iter().zip(addresses).for_each(|(&(path, _), at)| pools[path].push(at));
 
-        let streams = [Role::Centre, Role::Crane].map(|role| share(role, count));
+        let first_ends = [Role::Centre, Role::Crane].map(|role| share(role, count));
+        let successor_ends = End::BOTH.map(|end| {
+            let is_here = |&main: &usize| match placement.and_then(|it| it.cluster.spare) {
+                Some(spare) => placement.is_some_and(|it| it.host == spare),
+                None => first_ends[end as usize].contains(&main),
+            };
+            Vec::from_iter(
+                plan.handed_over().filter(|&it| plan.is_handed_over(it, end)).filter(is_here),
+            )
+        });
         let (mut sources, mut successors, mut sinks) =
             <(BTreeMap<_, _>, BTreeMap<_, _>, Vec<_>)>::default();
         for end in End::BOTH {
-            let mains = streams[end as usize].iter();
-            for stream in mains.flat_map(|&main| plan.scenario.streams_of(main)) {
-                if plan.scenario.stream(stream).source() != end {
-                    sinks.push(stream);
-                    continue;
-                }
-                sources.insert(stream, take()?);
-                if plan.handed_over().contains(&stream.main) {
-                    successors.insert(stream, take()?);
+            let streams = |ends: &[Vec<usize>; 2]| {
+                let all =
+                    ends[end as usize].iter().flat_map(|&main| plan.scenario.streams_of(main));
+                all.partition::<Vec<_>, _>(|&stream| plan.scenario.stream(stream).source() == end)
+            };
+            let (sent, received) = streams(&first_ends);
+            sinks.extend(received);
+            for (gateways, sent) in
+                [(&mut sources, sent), (&mut successors, streams(&successor_ends).0)]
+            {
+                for stream in sent {
+                    gateways.insert(stream, ports.on_own_address()?);
                 }
             }
         }
-        let near_threads = Settings::lab_threads(plan.work(&streams[0]), true);
-        let far_threads = Settings::lab_threads(plan.work(&streams[1]), true);
+        let [near_threads, far_threads] = [0, 1].map(|end| {
+            Settings::lab_threads(plan.work(&union(&first_ends[end], &successor_ends[end])), true)
+        });
         let counts = [near_threads, relays.len(), far_threads];
-        let tunnels = placement.map(|it| own_tunnels(it, counts, settings)).transpose()?;
-        let run = placement.map_or_else(|| fastrand::u64(..), |it| it.cluster.start);
+        let tunnels = placement.map(|it| own_tunnels(plan, it, counts, settings)).transpose()?;
+        let run = placement.map_or_else(|| fastrand::u64(..), |it| it.cluster.run());
         Ok(Self {
             home,
             run,
             namespaces,
             inside,
-            streams,
+            first_ends,
+            successor_ends,
             sources,
             successors,
             sinks,
             relays,
             pools,
             tunnels,
+            _ports: ports,
         })
     }
 
-    /// The main streams that have this end here.
-    pub fn streams(&self, end: End) -> &[usize] {
-        &self.streams[end as usize]
+    /// The main streams that have this end here, at any time.
+    pub fn streams(&self, end: End) -> Vec<usize> {
+        union(self.first_ends(end), self.successor_ends(end))
+    }
+
+    /// Those that have it here from the start.
+    pub fn first_ends(&self, end: End) -> &[usize] {
+        &self.first_ends[end as usize]
+    }
+
+    /// Those that have it here after the hand-over.
+    pub fn successor_ends(&self, end: End) -> &[usize] {
+        &self.successor_ends[end as usize]
     }
 
     /// How the hops beside this end reach the relays: through which tunnels, and at which addresses. If all
@@ -160,6 +180,10 @@ impl Layout {
     }
 }
 
+fn union(a: &[usize], b: &[usize]) -> Vec<usize> {
+    BTreeSet::from_iter(a.iter().chain(b)).into_iter().copied().collect()
+}
+
 /// The address of the tunnel in front of each of [`Plan::relays`].
 fn relay_tunnels(plan: &Plan, placement: &Placement) -> Result<Vec<SocketAddr>> {
     let hosts = &placement.cluster.hosts;
@@ -175,6 +199,7 @@ fn relay_tunnels(plan: &Plan, placement: &Placement) -> Result<Vec<SocketAddr>> 
 /// Gives ports to so many tunnels of each role. The relays' come first, because other hosts must
 /// know those.
 fn own_tunnels(
+    plan: &Plan,
     placement: &Placement,
     [near, relays, far]: [usize; 3],
     settings: &Settings,
@@ -184,16 +209,15 @@ fn own_tunnels(
     let (run, host, bundle_bytes) =
         (placement.cluster.start, placement.host, settings.bundle_bytes);
     let ports = [relays, 0, relays + near].map(|position| first.port() + 1 + position as u16);
-    Ok(ports.map(|first_port| Tunnels { run, host, first_port, bundle_bytes }))
+    Ok(ports.map(|first_port| Tunnels { run, host, first_port, bundle_bytes, stall: plan.stall() }))
 }
 
 /// A host's first port is for probes, and its others follow.
 fn port_after(host: SocketAddr, position: usize) -> Result<u16> {
     let port = usize::from(host.port()) + 1 + position;
-    let limit = PORTS.end;
     ensure!(
-        port < limit.into(),
-        "the ports of {host} would pass {limit}; give it a lower first one"
+        port < PORTS_END.into(),
+        "the ports of {host} would pass {PORTS_END}; give it a lower first one"
     );
     Ok(port as u16)
 }

@@ -23,6 +23,7 @@ mod layout;
 mod namespaces;
 mod parent_guard;
 mod plan;
+mod ports;
 mod proxy;
 mod record;
 mod rings;
@@ -33,11 +34,16 @@ mod sockets;
 mod stalls;
 mod summary;
 pub(crate) mod usage;
+mod verdict;
+mod watchdog;
 
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::thread;
+
+use nix::unistd::Pid;
 
 pub use self::cluster::bare::{BareLoad, BareReport, Bundles, measure as measure_network};
 pub use self::cluster::placement::{Cluster, Host, Placement, Role};
@@ -47,8 +53,10 @@ pub use self::parent_guard::exec_guarded;
 pub use self::plan::{CentreRestart, Handover, Plan, Resize};
 pub use self::proxy::serve as serve_proxy;
 pub use self::record::Record;
-pub use self::summary::{Causes, HostSummary, JobUsage, NetworkSummary, Pair, Part, Summary};
+pub use self::stalls::StallTotals;
+pub use self::summary::{HostSummary, JobUsage, NetworkSummary, Summary};
 pub use self::usage::{Job, Machine};
+pub use self::verdict::{Phase, Sorted, StallVerdict, Streams, StruckMisses, Tally};
 use hawser_sim::scenario::{Hop, Scenario};
 use hawser_sim::time::Nanos;
 
@@ -57,6 +65,8 @@ use hawser_sim::time::Nanos;
 pub struct Settings {
     /// The `hawser` program.
     pub program: PathBuf,
+    /// Another build that runs the endpoints and relays.
+    pub services: Option<PathBuf>,
     /// An endpoint gets one thread for each this many messages a second. If `None`, the value is
     /// derived from the scenario and the number of cores.
     pub pps_per_thread: Option<f64>,
@@ -70,6 +80,16 @@ pub struct Settings {
     pub rings: bool,
     /// The size of a full bundle between machines. If `None`, it is what the route's MTU allows.
     pub bundle_bytes: Option<usize>,
+    /// It is told once, shortly before the traffic begins.
+    pub started: Option<mpsc::Sender<Started>>,
+}
+
+/// A lab whose streams are all up.
+pub struct Started {
+    /// When the scenario's time begins, on the monotonic clock.
+    pub origin: Nanos,
+    /// Its endpoints and relays.
+    pub processes: Vec<(Job, Pid)>,
 }
 
 impl Settings {
@@ -86,13 +106,20 @@ impl Settings {
     pub fn new(program: PathBuf) -> Self {
         Self {
             program,
+            services: None,
             pps_per_thread: None,
             own_clocks: false,
             veth: false,
             links_inside: false,
             rings: false,
             bundle_bytes: None,
+            started: None,
         }
+    }
+
+    /// The program that runs the endpoints and relays.
+    pub(crate) fn services(&self) -> &Path {
+        self.services.as_ref().unwrap_or(&self.program)
     }
 
     /// The threads for an endpoint that carries `pps` messages a second.

@@ -4,20 +4,22 @@
 //! command. A lab that is killed runs no clean-up code, so only the kernel can do this.
 
 use std::convert::Infallible;
+use std::fs;
 use std::os::unix::process::{CommandExt, parent_id};
+use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
 
-/// Replaces this process by `hawser ARGUMENTS`, which dies with the process `parent`. With
+/// Replaces this process by `program ARGUMENTS`, which dies with the process `parent`. With
 /// `clock_ahead_s`, its monotonic clock is so many seconds ahead of the machine's.
 pub fn exec_guarded(
     parent: u32,
     clock_ahead_s: Option<u64>,
+    program: &Path,
     arguments: &[String],
 ) -> Result<Infallible> {
     if let Some(seconds) = clock_ahead_s {
@@ -26,7 +28,7 @@ pub fn exec_guarded(
     // After the namespaces, because a change of credentials cancels the request.
     set_pdeathsig(Signal::SIGKILL)?;
     ensure!(parent_id() == parent, "the lab has already ended");
-    Err(Command::new(env::current_exe()?).args(arguments).exec().into())
+    Err(Command::new(program).args(arguments).exec().into())
 }
 
 /// Makes a time namespace, which this process enters at its next `exec`.

@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use hawser_daemon::adapters::udp::frame;
-use hawser_proto::{ConnectionId, Group};
+use hawser_proto::{ConnectionId, Group, Role};
 use serde::{Deserialize, Serialize};
 
 use hawser_sim::scenario::{
     Action, Change, End, Fault, Hop, HopKeys, Incident, Overrides, Process, Scenario,
 };
 use hawser_sim::time::{self, Nanos};
+use hawser_sim::transport;
 
 /// The most relays in a pool, and the most mappings of a hop.
 pub const MOST_ADDRESSES: usize = 1 << 10;
@@ -42,6 +43,9 @@ pub struct Plan {
     pub centre_restart: Option<CentreRestart>,
     /// Another such.
     pub handover: Option<Handover>,
+    /// A longer delay of a machine or a link is a stall, and the run gets a [verdict for each
+    /// message](super::StallVerdict). It is part of the plan, so that nobody can choose it afterwards.
+    pub stall_ms: Option<f64>,
 }
 
 /// All of one centre's senders are killed together, and start afresh together.
@@ -63,7 +67,7 @@ pub struct Handover {
     pub cranes: usize,
     /// When.
     pub at_s: f64,
-    /// The old senders are killed instead, and the new ones are spares: they have stood by from the
+    /// The centre's old ends are killed instead, and the new ones are spares: they have stood by from the
     /// start, and take over with no command.
     pub to_spares: bool,
 }
@@ -120,6 +124,7 @@ impl Plan {
             has_bare_trunks: false,
             centre_restart: None,
             handover: None,
+            stall_ms: None,
         }
     }
 
@@ -182,11 +187,20 @@ impl Plan {
         }
         let fits = self.group_size.is_none_or(|size| (1..=Group::SIZE).contains(&size));
         ensure!(fits, "--group-size must be from 1 to {}", Group::SIZE);
-        let hits_sender = |i: &Incident| matches!(i.process, Process::End { end: End::Sender, .. });
+        // The verdict plays the traffic again, and the scenario cannot say how it adapted.
         ensure!(
-            self.centre_restart.is_none() && self.handover.is_none()
-                || !scenario.incidents().iter().any(hits_sender),
-            "a scenario that kills or pauses senders cannot also restart a centre or hand over"
+            self.stall_ms.is_none() || !scenario.adapts(),
+            "--stall-ms cannot judge a stream that `adapts`"
+        );
+        let hits = |end| {
+            let is_hit =
+                |it: &Incident| matches!(it.process, Process::End { end: hit, .. } if hit == end);
+            scenario.incidents().iter().any(is_hit)
+        };
+        ensure!(
+            !(self.centre_restart.is_some() && hits(End::Sender)
+                || self.handover.is_some() && hits(self.centre_end())),
+            "a scenario that kills or pauses the centre's ends cannot also restart a centre or hand over"
         );
         if let Some(CentreRestart { centre, at_s, for_s }) = self.centre_restart {
             ensure!(centre < self.centres, "there is no centre {centre}; they count from 0");
@@ -203,19 +217,20 @@ impl Plan {
         self.handover.map_or(Ok(()), |handover| self.check_handover(handover))
     }
 
-    fn check_handover(&self, Handover { cranes, at_s, .. }: Handover) -> Result<()> {
+    fn check_handover(&self, Handover { cranes, at_s, to_spares }: Handover) -> Result<()> {
         let (scenario, streams) = (&self.scenario, self.scenario.stream_count());
         ensure!((1..=streams).contains(&cranes), "--hand-over must be from 1 to {streams}");
         ensure!((0.0..scenario.seconds).contains(&at_s), "hand over while the traffic runs");
         let mut all = self.handed_over().flat_map(|main| scenario.streams_of(main));
         ensure!(
-            all.all(|stream| scenario.stream(stream).source() == End::Sender),
-            "the lab cannot hand over a crane that has a stream with `direction = \"back\"`"
+            to_spares || all.all(|stream| scenario.stream(stream).source() == End::Sender),
+            "a crane that has a stream with `direction = \"back\"` can only be handed over --to-spares"
         );
-        let mut radios = scenario.paths.iter().flat_map(|path| &path.radio);
+        let (mut radios, hop) =
+            (scenario.paths.iter().flat_map(|path| &path.radio), Hop::beside(self.centre_end()));
         ensure!(
-            radios.all(|radio| radio.hop == Hop::Far),
-            "the lab cannot hand over a crane that has a `radio` on its near hop"
+            radios.all(|radio| radio.hop != hop),
+            "the lab cannot hand over a crane that has a `radio` on its {hop} hop"
         );
         Ok(())
     }
@@ -233,7 +248,7 @@ impl Plan {
         }
         // A restart starts the new senders, since they are the ones that are not running.
         incidents.extend(self.handed_over().map(|stream| {
-            let process = Process::End { stream, end: End::Sender };
+            let process = Process::End { stream, end: self.centre_end() };
             let change = if self.has_spare(stream) { Change::Kill } else { Change::Restart };
             Incident { at: self.handover_time(), process, change }
         }));
@@ -245,7 +260,7 @@ impl Plan {
     /// instant: the old epoch must end, and nothing that is sent from then on may come in it.
     pub(super) fn as_checked(&self, process: Process, change: Change) -> Vec<Change> {
         match process {
-            Process::End { stream, end: End::Sender } if self.handed_over().contains(&stream) => {
+            Process::End { stream, end } if self.is_handed_over(stream, end) => {
                 vec![Change::Kill, Change::Restart]
             }
             _ => vec![change],
@@ -257,6 +272,23 @@ impl Plan {
         0..self.handover.map_or(0, |handover| handover.cranes)
     }
 
+    /// Whether this end of the main stream `main` gets a successor.
+    pub(super) fn is_handed_over(&self, main: usize, end: End) -> bool {
+        end == self.centre_end() && self.handed_over().contains(&main)
+    }
+
+    /// The end that a hand-over replaces. If only the far hops are shared, the cranes send to the centre, and
+    /// so its spares are receivers.
+    pub(super) fn centre_end(&self) -> End {
+        let is_far = Hop::BOTH.map(|hop| self.scenario.shares(hop)) == [false, true];
+        if is_far && self.has_spare(0) { End::Receiver } else { End::Sender }
+    }
+
+    /// What the transport calls an end. Only an initiator can be handed over.
+    pub(super) fn role(&self, end: End) -> Role {
+        transport::role(if self.centre_end() == End::Sender { end } else { end.other() })
+    }
+
     /// Whether the main stream `main` goes to a spare.
     pub(super) fn has_spare(&self, main: usize) -> bool {
         self.handover.is_some_and(|it| it.to_spares && main < it.cranes)
@@ -265,6 +297,11 @@ impl Plan {
     /// When the streams are handed over.
     pub(super) fn handover_time(&self) -> Nanos {
         self.handover.map_or(Nanos::MAX, |handover| time::seconds(handover.at_s))
+    }
+
+    /// The threshold for stalls, if they are recorded.
+    pub(super) fn stall(&self) -> Option<Nanos> {
+        self.stall_ms.map(time::millis)
     }
 
     /// The id of the connection of the main stream `main`.

@@ -11,36 +11,35 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
-use super::cluster::placement::Placement;
+use super::cluster::placement::{Cluster, Placement};
 use super::cluster::probe::Probes;
 use super::console::Load;
 use super::plan::Plan;
 use super::proxy::ProxyStats;
 use super::stalls::Stalls;
 use super::usage::{Machine, Usage};
-use hawser_sim::checker::Verdict;
-use hawser_sim::histogram::slot;
-use hawser_sim::scenario::Scenario;
-use hawser_sim::time::{Nanos, SECOND};
+use hawser_sim::checker::{Listing, Verdict};
+use hawser_sim::scenario::{Scenario, StreamRef};
+use hawser_sim::time::Nanos;
 
 const SUFFIX: &str = ".record.json.gz";
 
-/// One host's results. Each stream is checked at its receiving host, so this holds only totals, for
-/// each second at most. Its size does not depend on the traffic.
+/// One host's results. Each stream is checked at its receiving host, so this holds only totals, and
+/// at most the runs of misses. It has nothing for a message that was on time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub(super) plan: Plan,
     pub(super) placement: Option<Placement>,
     /// On the streams whose cranes were here.
     pub(super) verdict: Verdict,
-    /// What became of each of those main streams.
-    pub(super) streams: BTreeMap<usize, StreamRecord>,
+    /// What became of each of them.
+    pub(super) streams: Vec<StreamRecord>,
     pub(super) load: Load,
     pub(super) proxy_stats: ProxyStats,
     pub(super) usage: Vec<Usage>,
     pub(super) machine: Machine,
     pub(super) machine_by_second: Vec<Machine>,
-    /// When this host did not run its threads.
+    /// When this machine did not run.
     pub(super) stalls: Stalls,
     /// Each run that reached a proxy was one send of the transport's.
     pub(super) runs_are_sends: bool,
@@ -50,42 +49,30 @@ pub struct Record {
     pub(super) ends_down_at_start: usize,
 }
 
-/// What became of one main stream.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What became of one stream.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct StreamRecord {
-    /// Its messages, by the second of their send.
-    pub(super) seconds: Vec<Tally>,
+    pub(super) main: usize,
+    pub(super) also: Option<usize>,
+    pub(super) sent: u64,
+    /// The share that missed, apart from what the scenario's shares leave out.
+    pub(super) missed_share: f64,
     /// The longest from an end's restart or wake-up to the next delivery.
     pub(super) resume: Nanos,
-}
-
-/// Some of a stream's messages, apart from those that the shares leave out.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tally {
-    pub(super) sent: u64,
-    pub(super) missed: u64,
+    /// It is empty unless the plan has a threshold for stalls.
+    pub(super) listing: Listing,
 }
 
 impl StreamRecord {
-    pub(super) fn new(scenario: &Scenario, verdict: &Verdict) -> Self {
-        let mut seconds = Vec::<Tally>::new();
-        for (index, moment) in (0..).zip(&verdict.timeline) {
-            let tally = slot(&mut seconds, (index * scenario.slot() / SECOND) as usize);
-            tally.sent += moment.sent - moment.left_out;
-            tally.missed += moment.missed - moment.missed_left_out;
-        }
-        Self { seconds, resume: verdict.resume }
-    }
-}
-
-impl Tally {
-    pub(super) fn sum(tallies: &[Self]) -> Self {
-        let sum = |field: fn(&Self) -> u64| tallies.iter().map(field).sum();
-        Self { sent: sum(|it| it.sent), missed: sum(|it| it.missed) }
+    /// `verdict` is on that stream alone.
+    pub(super) fn new(stream: StreamRef, verdict: &Verdict, listing: Listing) -> Self {
+        let (StreamRef { main, also }, own) = (stream, verdict.also.last().unwrap_or(verdict));
+        let (sent, missed_share, resume) = (own.sent, own.missed_share(), own.resume);
+        Self { main, also, sent, missed_share, resume, listing }
     }
 
-    pub(super) fn missed_share(self) -> f64 {
-        self.missed as f64 / self.sent.max(1) as f64
+    pub(super) fn stream(&self) -> StreamRef {
+        StreamRef { main: self.main, also: self.also }
     }
 }
 
@@ -100,7 +87,7 @@ impl Record {
             plan,
             placement,
             verdict: Verdict::default(),
-            streams: BTreeMap::new(),
+            streams: Vec::new(),
             load: Load::default(),
             proxy_stats: ProxyStats::default(),
             usage: Vec::new(),
@@ -112,6 +99,11 @@ impl Record {
             alarms: BTreeMap::new(),
             ends_down_at_start: 0,
         }
+    }
+
+    /// The hosts of its run, if it had several.
+    pub(super) fn cluster(&self) -> Option<&Cluster> {
+        self.placement.as_ref().map(|placement| &placement.cluster)
     }
 
     /// Its host's number.

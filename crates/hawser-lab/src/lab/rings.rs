@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock};
+use std::thread;
 use std::time::Duration;
-use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail};
-use hawser::{Endpoint, Event, RecvError, Sender};
+use hawser::{Endpoint, Epoch, Event, RecvError, Sender};
 use hawser_io::now;
 use hawser_sim::checker::Seen;
 use hawser_sim::scenario::StreamRef;
+use tempfile::TempDir;
 
 use super::config_files::stream_name;
 use super::crane::ProgressCounters;
@@ -28,8 +29,11 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// The counters that all threads share are brought up to date after so many events.
 const COUNT_EVERY: u64 = 256;
 
-/// Where one endpoint listens. An endpoint that is killed leaves the file, so this removes it.
-pub struct SocketFile(PathBuf);
+/// Where one endpoint listens. An endpoint that is killed leaves the file and others beside it, so they get a folder.
+pub struct SocketFile {
+    path: PathBuf,
+    _folder: TempDir,
+}
 
 /// The sending handles of the streams that start here, by stream and by whether they are a successor's. Each is set
 /// once its endpoint runs.
@@ -43,22 +47,19 @@ pub struct Senders {
 struct Crane<'a, 'peers> {
     checker: &'a SharedChecker<'peers>,
     epoch: Option<u64>,
+    /// The highest number that it has got in the present epoch, until that ends.
+    last: Option<(Epoch, u64)>,
     has_ended: bool,
 }
 
 impl SocketFile {
-    pub fn new() -> Self {
-        Self(env::temp_dir().join(format!("hawser-lab-{:016x}.sock", fastrand::u64(..))))
+    pub fn new() -> Result<Self> {
+        let folder = TempDir::with_prefix("hawser-lab-")?;
+        Ok(Self { path: folder.path().join("sock"), _folder: folder })
     }
 
     pub fn path(&self) -> &Path {
-        &self.0
-    }
-}
-
-impl Drop for SocketFile {
-    fn drop(&mut self) {
-        fs::remove_file(&self.0).ok();
+        &self.path
     }
 }
 
@@ -113,8 +114,9 @@ fn attach(socket: &Path, run_state: &RunState) -> Result<Option<Endpoint>> {
     Ok(None)
 }
 
-/// Reads for these streams of the endpoint at `socket`, on this thread, until the run is over. They must be all that
-/// their peers receive there. A successor's streams do not count as coming up.
+/// Reads for these streams of the endpoint at `socket`, on this thread, until the run is over, or has settled and all
+/// their messages are checked. They must be all that their peers receive there. A successor's streams do not count as
+/// coming up.
 pub fn listen(
     socket: &Path,
     streams: Vec<(StreamRef, &SharedChecker<'_>)>,
@@ -130,7 +132,7 @@ pub fn listen(
     #[expect(clippy::mutable_key_type, reason = "a stream's hash is that of its address")]
     let mut cranes = rustc_hash::FxHashMap::default();
     for (stream, checker) in streams {
-        let crane = Crane { checker, epoch: None, has_ended: false };
+        let crane = Crane { checker, epoch: None, last: None, has_ended: false };
         cranes.insert(peer(stream.main)?.stream(&stream_name(stream))?, crane);
     }
     let mut delivered = 0;
@@ -156,6 +158,14 @@ pub fn listen(
                 }
             }
             Err(RecvError::Empty) if is_last => return Ok(0),
+            Err(RecvError::Empty) if run_state.is_settled.load(Relaxed) => {
+                let is_checked = |(stream, crane): (&hawser::Stream, &Crane<'_, '_>)| {
+                    crane.last.is_none_or(|(epoch, seq)| seq < stream.checked(epoch))
+                };
+                if cranes.iter().all(is_checked) {
+                    return Ok(0);
+                }
+            }
             Err(RecvError::Empty) => {}
             Err(RecvError::Closed) => bail!("the streams at {} have closed", socket.display()),
         }
@@ -167,6 +177,8 @@ impl Crane<'_, '_> {
         let (at, mut locked) = (now(), self.checker.lock());
         let seen = match *event {
             Event::Message(ref payload) => {
+                let highest = self.last.map_or(0, |it| it.1).max(payload.seq());
+                self.last = Some((payload.epoch(), highest));
                 let (epoch, valid_until) = (payload.epoch().0, payload.expiry().to_bits());
                 Seen::Delivered { epoch, seq: payload.seq(), payload, valid_until }
             }
@@ -186,11 +198,11 @@ impl Crane<'_, '_> {
                     .for_each(|seq| locked.got(at, Seen::Late { epoch: epoch.0, seq }));
             }
             Event::NewEpoch(epoch) => {
-                (self.epoch, self.has_ended) = (Some(epoch.0), false);
+                (self.epoch, self.last, self.has_ended) = (Some(epoch.0), None, false);
                 Seen::NewEpoch { epoch: epoch.0 }
             }
             Event::EpochEnded { epoch, next, .. } => {
-                self.has_ended = true;
+                (self.last, self.has_ended) = (None, true);
                 Seen::EpochEnded { epoch: epoch.0, next }
             }
             Event::LinkDown => Seen::LinkDown,

@@ -13,6 +13,8 @@ use hawser_sim::time::Nanos;
 pub struct RunState {
     /// When the scenario's clock starts, on the host's.
     pub origin: OnceLock<Nanos>,
+    /// Every message has its outcome, though the clocks' check may still name some as late.
+    pub is_settled: AtomicBool,
     over: AtomicBool,
 }
 

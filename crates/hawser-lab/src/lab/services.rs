@@ -91,8 +91,7 @@ pub fn relays(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<Vec<S
         let threads = settings.threads(&plan.scenario, all / pool.relays as f64 / 2.0);
         let config = ConfigWriter(plan).relay(path, listen, threads)?;
         let name = format!("relay {relay} of {}", pool.name);
-        let process =
-            Process::service(&settings.program, name, &command(layout, "relay"), &config, None)?;
+        let process = Process::service(settings, name, &command(layout, "relay"), &config, None)?;
         let targets = vec![scenario::Process::Relay { path, relay }];
         Ok(Service { process, job: Job::Relay, targets, is_successor: false, socket: None })
     });
@@ -137,7 +136,7 @@ pub fn hop_proxy(plan: &Plan, layout: &Layout, settings: &Settings, end: End) ->
         tunnels,
         spans_machines: layout.spans_machines(),
         threads: Settings::lab_threads(
-            plan.work(layout.streams(end)),
+            plan.work(&layout.streams(end)),
             tunnels.is_some() || settings.veth,
         ),
         task: Task::Hops(Hops { hop, processes: processes.collect(), pools }),
@@ -178,7 +177,7 @@ pub fn endpoints(
         };
         let site =
             Site { end, home: layout.home, run: layout.run, way, process: index, is_successor };
-        let socket = settings.rings.then(SocketFile::new);
+        let socket = settings.rings.then(SocketFile::new).transpose()?;
         let config = ConfigWriter(plan).endpoint(
             site,
             &gateways,
@@ -189,14 +188,9 @@ pub fn endpoints(
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),
             End::Receiver => (Job::Receiver, format!("the receiver of stream {}", streams[0])),
         };
-        let mut process = Process::service(
-            &settings.program,
-            name,
-            &command(layout, "endpoint"),
-            &config,
-            clock_ahead_s,
-        )?;
-        if end == End::Receiver && plan.has_spare(streams[0]) {
+        let mut process =
+            Process::service(settings, name, &command(layout, "endpoint"), &config, clock_ahead_s)?;
+        if end != plan.centre_end() && plan.has_spare(streams[0]) {
             process.isolate_controllers()?;
         }
         let targets =
@@ -207,18 +201,26 @@ pub fn endpoints(
 }
 
 /// Groups the main streams by process. A stream that a fault names has its own process at both ends, and
-/// senders of different centres never share one, nor do those that are lost to spares with others.
+/// senders of different centres never share one, nor do ends that are lost to spares with others. The successors come last.
 fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
+    let group = |streams: &[usize], is_successor| {
+        let groups = share_processes(plan, streams, end).into_iter();
+        groups.map(move |streams| Endpoint { streams, is_successor })
+    };
+    group(layout.first_ends(end), false).chain(group(layout.successor_ends(end), true)).collect()
+}
+
+fn share_processes(plan: &Plan, streams: &[usize], end: End) -> Vec<Vec<usize>> {
     let named = plan.scenario.incidents().into_iter().filter_map(|i| match i.process {
         scenario::Process::End { stream, .. } => Some(stream),
         scenario::Process::Relay { .. } => None,
     });
     let named: BTreeSet<_> = named.collect();
     let (mut process_groups, mut work) = (BTreeMap::<_, Vec<_>>::new(), 0.0);
-    for (place, &stream) in layout.streams(end).iter().enumerate() {
+    for (place, &stream) in streams.iter().enumerate() {
         let centre = (0..plan.centres).find(|&c| plan.centre_streams(c).contains(&stream));
         let site = if end == End::Sender { centre } else { Some(place / MOST_CONNECTING) };
-        let is_lost = end == End::Sender && plan.has_spare(stream);
+        let is_lost = end == plan.centre_end() && plan.has_spare(stream);
         let key = match named.get(&stream) {
             Some(_) => (Some(stream), None, 0, false),
             None => (None, site, (work / MOST_SHARED) as usize, is_lost),
@@ -228,9 +230,5 @@ fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
         }
         process_groups.entry(key).or_default().push(stream);
     }
-    let first =
-        process_groups.into_values().map(|streams| Endpoint { streams, is_successor: false });
-    let mut streams = layout.streams(end).to_vec();
-    streams.retain(|stream| end == End::Sender && plan.handed_over().contains(stream));
-    first.chain((!streams.is_empty()).then_some(Endpoint { streams, is_successor: true })).collect()
+    process_groups.into_values().collect()
 }

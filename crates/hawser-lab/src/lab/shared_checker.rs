@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use super::cluster::inferred_sends::InferredSendLog;
 use super::cluster::probe::Peer;
 use super::run_state::RunState;
-use hawser_sim::checker::{Checker, Seen, Verdict};
+use hawser_sim::checker::{Checker, Listing, Seen, Verdict};
 use hawser_sim::scenario::{Change, End};
 use hawser_sim::time::Nanos;
 
@@ -21,6 +21,9 @@ pub struct LockedChecker<'a> {
     run_state: &'a RunState,
     /// Present if the stream's console is on another host. The checker then uses that host's clock.
     remote: Option<(InferredSendLog, &'a Peer)>,
+    /// The host that sends the stream's second epoch, if the first is to be destroyed.
+    spare: Option<&'a Peer>,
+    has_had_epoch: bool,
 }
 
 impl<'a> SharedChecker<'a> {
@@ -30,7 +33,19 @@ impl<'a> SharedChecker<'a> {
         run_state: &'a RunState,
         remote: Option<(InferredSendLog, &'a Peer)>,
     ) -> Self {
-        Self(Mutex::new(LockedChecker { checker, run_state, remote }))
+        Self(Mutex::new(LockedChecker {
+            checker,
+            run_state,
+            remote,
+            spare: None,
+            has_had_epoch: false,
+        }))
+    }
+
+    /// Says that the console's host will be destroyed, and that its `spare` is on another.
+    pub fn with_spare(self, spare: Option<&'a Peer>) -> Self {
+        self.lock().spare = spare;
+        self
     }
 
     /// Locks the checker.
@@ -38,11 +53,11 @@ impl<'a> SharedChecker<'a> {
         self.0.lock().expect("no thread panics while it holds the checker")
     }
 
-    /// Ends the run, and returns the verdict.
-    pub fn finish(self, at: Nanos) -> Verdict {
+    /// Ends the run, and returns the verdict, with the listing if one was kept.
+    pub fn finish(self, at: Nanos) -> (Verdict, Option<Listing>) {
         let mut locked = self.0.into_inner().expect("no thread panics while it holds the checker");
         let at = locked.catch_up(at);
-        locked.checker.finish(at)
+        locked.checker.finish_with_listing(at)
     }
 }
 
@@ -68,6 +83,12 @@ impl LockedChecker<'_> {
 
     /// The crane was handed something.
     pub fn got(&mut self, at: Nanos, mut seen: Seen<'_>) {
+        if matches!(seen, Seen::NewEpoch { .. })
+            && std::mem::replace(&mut self.has_had_epoch, true)
+            && let (Some((sends, peer)), Some(spare)) = (&mut self.remote, self.spare.take())
+        {
+            sends.sender_was_lost(&mut self.checker, std::mem::replace(peer, spare).last_answer());
+        }
         let at = self.elapsed(at);
         if let Seen::Delivered { valid_until, .. } = &mut seen {
             *valid_until = self.elapsed(*valid_until);
@@ -142,7 +163,7 @@ mod tests {
                 let seen = Seen::Delivered { epoch: 1, seq, payload, valid_until };
                 checker.lock().got(sent + 8 * MILLI, seen);
             }
-            let verdict = checker.finish(origin + SECOND);
+            let (verdict, _) = checker.finish(origin + SECOND);
             assert_eq!((verdict.missed, verdict.breaches()), (0, 0));
             assert_eq!([0.001, 1.0].map(|share| verdict.delays.quantile(share)), [8 * MILLI; 2]);
         }

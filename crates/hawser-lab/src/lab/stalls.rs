@@ -1,57 +1,97 @@
 //! When a machine, or the network between two machines, held something up.
 
-use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use hawser_sim::time::{MILLI, Nanos, SECOND, as_millis};
+use hawser_sim::time::{Nanos, as_millis};
 
-/// An extra delay above this counts as a stall.
-pub const STALL: Nanos = 5 * MILLI;
-/// A stall also strikes the messages that were sent this long before it, and were still on their way.
-const IN_FLIGHT: Nanos = 60 * MILLI;
-
-/// The longest stall that struck each second of the scenario, for the seconds that had any.
+/// The stalls of one machine, or of the link from one to another. They are in order, and do not overlap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stalls(BTreeMap<u64, Nanos>);
+pub struct Stalls(Vec<Stall>);
 
-impl Stalls {
-    /// Notes a delay of `length` that ended at the scenario's time `end`, if it is a stall.
-    pub fn note(&mut self, end: Nanos, length: Nanos) {
-        if length > STALL {
-            seconds_struck(end, length).for_each(|second| self.raise(second, length));
-        }
-    }
+/// One or more delays that overlap. Times are the scenario's, on the clock of the host that saw them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// When the first began.
+    pub from: Nanos,
+    /// When the last ended.
+    pub until: Nanos,
+    /// The longest of them.
+    pub length: Nanos,
+}
 
-    /// Adds those of another thread or host.
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&second, &length)| self.raise(second, length));
-    }
-
-    /// The longest in `second`, or zero.
-    pub fn at(&self, second: u64) -> Nanos {
-        self.0.get(&second).copied().unwrap_or(0)
-    }
-
-    /// The longest of all, or zero.
-    pub fn longest(&self) -> Nanos {
-        self.0.values().copied().max().unwrap_or(0)
-    }
-
-    /// In milliseconds, by second.
-    pub fn in_millis(&self) -> BTreeMap<u64, f64> {
-        self.0.iter().map(|(&second, &length)| (second, as_millis(length))).collect()
-    }
-
-    fn raise(&mut self, second: u64, length: Nanos) {
-        let longest = self.0.entry(second).or_default();
-        *longest = length.max(*longest);
+impl Stall {
+    /// The send times of the messages that it strikes: those that may have been on their way, and those of
+    /// as long again after it, while the queues that it has filled drain.
+    pub fn strikes(self, deadline: Nanos) -> Range<Nanos> {
+        self.from.saturating_sub(deadline)..self.until + self.length
     }
 }
 
-/// The seconds whose messages may have met something that lasted for `length`, until `end`.
-pub fn seconds_struck(end: Nanos, length: Nanos) -> impl Iterator<Item = u64> {
-    end.saturating_sub(length + IN_FLIGHT) / SECOND..=end / SECOND
+impl Stalls {
+    /// Notes a delay of `length` that ended at `until`, if it is longer than `threshold`.
+    pub fn note(&mut self, until: Nanos, length: Nanos, threshold: Nanos) {
+        if length > threshold {
+            self.add(Stall { from: until.saturating_sub(length), until, length });
+        }
+    }
+
+    /// Adds those of another thread on the same host.
+    pub fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|stall| self.add(stall));
+    }
+
+    /// Each of them, in order.
+    pub fn iter(&self) -> impl Iterator<Item = Stall> {
+        self.0.iter().copied()
+    }
+
+    fn add(&mut self, new: Stall) {
+        let first = self.0.partition_point(|it| it.until < new.from);
+        let end = self.0.partition_point(|it| it.from <= new.until);
+        let joined = self.0[first..end].iter().fold(new, |a, b| Stall {
+            from: a.from.min(b.from),
+            until: a.until.max(b.until),
+            length: a.length.max(b.length),
+        });
+        self.0.splice(first..end, [joined]);
+    }
+}
+
+/// The stalls of one machine or link, in sum.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct StallTotals {
+    /// How many there were.
+    pub count: usize,
+    /// The longest.
+    pub longest_ms: f64,
+    /// The share of the time in which they strike a message.
+    pub struck: f64,
+}
+
+impl StallTotals {
+    /// For messages with this `deadline`, in a run of this `length`.
+    pub(super) fn new(stalls: &Stalls, deadline: Nanos, length: Nanos) -> Self {
+        let (mut struck, mut counted_until) = (0, 0);
+        for times in stalls.iter().map(|stall| stall.strikes(deadline)) {
+            struck += times.end.min(length).saturating_sub(times.start.max(counted_until));
+            counted_until = times.end.max(counted_until);
+        }
+        Self {
+            count: stalls.0.len(),
+            longest_ms: as_millis(stalls.iter().map(|it| it.length).max().unwrap_or(0)),
+            struck: struck as f64 / length.max(1) as f64,
+        }
+    }
+}
+
+impl fmt::Display for StallTotals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { count, longest_ms, struck } = self;
+        write!(f, "{count} stalls of up to {longest_ms:.0} ms strike {:.1}%", struck * 100.0)
+    }
 }
 
 #[cfg(test)]
@@ -59,13 +99,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stall_marks_every_second_whose_messages_it_can_have_struck() {
-        let mut stalls = Stalls::default();
-        stalls.note(500 * MILLI, STALL);
-        stalls.note(2_030 * MILLI, 10 * MILLI);
-        stalls.note(6_500 * MILLI, 2 * SECOND);
-        stalls.note(6_700 * MILLI, 20 * MILLI);
-        let expected = [(1, 10.0), (2, 10.0), (4, 2e3), (5, 2e3), (6, 2e3)];
-        assert_eq!(stalls.in_millis(), expected.into());
+    fn delays_that_overlap_are_one_stall_whose_aftermath_is_that_of_the_longest() {
+        let (mut stalls, mut other) = <(Stalls, Stalls)>::default();
+        [(100, 5), (210, 10), (230, 10), (900, 6)].iter().for_each(|it| stalls.note(it.0, it.1, 5));
+        other.note(222, 14, 5);
+        stalls.merge(&other);
+        assert_eq!(Vec::from_iter(stalls.iter().map(|it| it.strikes(60))), [140..244, 834..906]);
+        assert_eq!(StallTotals::new(&stalls, 60, 900).struck, 170.0 / 900.0);
     }
 }

@@ -132,7 +132,8 @@ impl World {
             (0..self.connections.len()).for_each(|index| self.run_ends(index, interval));
             (0..self.junk).for_each(|_| self.arrive(address(usize::MAX), &[0xe8; 100]));
             self.free_at = self.free_at.max(self.now);
-            self.relay.note_busy_time(self.free_at, TimeDelta::ZERO);
+            self.relay
+                .note_busy_time(self.free_at, TimeDelta::ZERO, || self.free_at - Time::default());
             while self.free_at < self.now + STEP && !self.socket.is_empty() {
                 self.run_relay();
             }

@@ -1,12 +1,12 @@
 //! The records of one batch of datagrams, sorted by connection.
 //!
-//! A thread with many connections finds each one cold. Once a batch is sorted, their state can be fetched together, and each
-//! takes all its records at once.
+//! A trunk packs records wherever they fit. That would cut a connection's runs short, and a repair that has overtaken a
+//! source would be decoded for nothing. So each connection gets all its records at once, in the order of their numbers.
 
 use arrayvec::ArrayVec;
 use hawser_trunk::hop::Arrival;
 use hawser_wire::format::Header;
-use hawser_wire::format::packet::DataPacket;
+use hawser_wire::format::packet::peek_number;
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::{Envelope, Group, Time};
 
@@ -52,6 +52,8 @@ pub struct Chain<K> {
     origin: u8,
     first: u8,
     last: u8,
+    /// Its records have come one after the other, in the order of their numbers.
+    is_plain: bool,
 }
 
 /// Room for one chain's records.
@@ -59,8 +61,11 @@ pub type Gathered<'a> = ArrayVec<Arrived<'a>, MAX_RECORDS>;
 
 /// Records that wait to be given to their connections.
 pub struct Sorted<'a, K> {
-    /// Each with the index of the next in its chain, or zero.
-    records: ArrayVec<(Arrived<'a>, u8), MAX_RECORDS>,
+    records: ArrayVec<Arrived<'a>, MAX_RECORDS>,
+    /// For each, the index of the next in its chain, or zero.
+    next: [u8; MAX_RECORDS],
+    /// Their packet numbers, as they were read while each datagram was in the nearest cache.
+    numbers: [Option<u16>; MAX_RECORDS],
     chains: ArrayVec<Chain<K>, MAX_CHAINS>,
     /// Each with the index of each member's chain.
     origins: ArrayVec<(Origin, [u8; Group::SIZE as usize]), MAX_ORIGINS>,
@@ -89,6 +94,8 @@ impl<K> Default for Sorted<'_, K> {
     fn default() -> Self {
         Self {
             records: ArrayVec::new(),
+            next: [0; _],
+            numbers: [None; _],
             chains: ArrayVec::new(),
             origins: ArrayVec::new(),
             present: 0,
@@ -99,7 +106,7 @@ impl<K> Default for Sorted<'_, K> {
 impl<'a, K: Copy> Sorted<'a, K> {
     /// Says where the next records are from. Returns false if it must be [cleared](Self::clear) first.
     #[inline]
-    pub fn set_origin(&mut self, header: Header, arrival: &Arrival, envelope: &Envelope) -> bool {
+    pub fn set_origin(&mut self, &Origin { header, ref arrival, ref envelope }: &Origin) -> bool {
         let is_same = |(own, _): &(Origin, _)| {
             let (its, at) = (&own.arrival, &own.envelope);
             own.header == header
@@ -118,27 +125,53 @@ impl<'a, K: Copy> Sorted<'a, K> {
         self.present < self.origins.len() || self.origins.try_push(new).is_ok()
     }
 
+    /// The one that was last set.
+    #[inline]
+    pub fn present_origin(&self) -> &Origin {
+        &self.origins[self.present].0
+    }
+
     /// Whether it must be cleared before the next record.
     #[inline]
     pub fn is_full(&self) -> bool {
         self.records.is_full() || self.chains.is_full()
     }
 
-    /// Adds a record. `find` names the connection of a member that has had none from this origin. Returns false if
-    /// there is no such connection.
-    #[inline]
-    pub fn push(&mut self, record: Arrived<'a>, find: impl FnOnce() -> Option<K>) -> bool {
-        let (index, origin) = (self.records.len() as u8, self.present);
-        let place = &mut self.origins[origin].1[usize::from(record.head.member)];
-        if let Some(chain) = self.chains.get_mut(usize::from(*place)) {
-            self.records[usize::from(std::mem::replace(&mut chain.last, index))].1 = index;
-        } else {
-            let Some(connection) = find() else { return false };
-            *place = self.chains.len() as u8;
-            self.chains.push(Chain { connection, origin: origin as u8, first: index, last: index });
-        }
-        self.records.push((record, 0));
+    /// Adds a record to its connection's chain from the present origin. Returns false if there is none, or no room.
+    #[inline(always)]
+    pub fn append(&mut self, record: Arrived<'a>) -> bool {
+        let place = self.origins[self.present].1[usize::from(record.head.member)];
+        let index = self.records.len() as u8;
+        let chain = self.chains.get_mut(usize::from(place)).filter(|_| !self.records.is_full());
+        let Some(chain) = chain else { return false };
+        let last = usize::from(std::mem::replace(&mut chain.last, index));
+        let number = peek_number(record.head.kind, record.body);
+        chain.is_plain &= last + 1 == usize::from(index) && !is_before(number, self.numbers[last]);
+        self.next[last] = index;
+        self.push(record, number);
         true
+    }
+
+    /// Adds a record that could not be appended. It must not be [full](Self::is_full).
+    #[inline]
+    pub fn begin_chain(&mut self, connection: K, record: Arrived<'a>) {
+        let (index, origin) = (self.records.len() as u8, self.present);
+        self.origins[origin].1[usize::from(record.head.member)] = self.chains.len() as u8;
+        self.chains.push(Chain {
+            connection,
+            origin: origin as u8,
+            first: index,
+            last: index,
+            is_plain: true,
+        });
+        self.push(record, peek_number(record.head.kind, record.body));
+    }
+
+    #[inline(always)]
+    fn push(&mut self, record: Arrived<'a>, number: Option<u16>) {
+        let index = self.records.len() % MAX_RECORDS;
+        (self.next[index], self.numbers[index]) = (0, number);
+        self.records.push(record);
     }
 
     /// In the order of their first records.
@@ -153,30 +186,33 @@ impl<'a, K: Copy> Sorted<'a, K> {
         &self.origins[usize::from(chain.origin)].0
     }
 
-    /// Replaces `out` with a chain's records, in the order in which they came. But a trunk packs records where they fit,
-    /// and a repair that has overtaken a source would be decoded for nothing. So sources and repairs that have arrived
-    /// together are put in the order of their packet numbers.
+    /// A chain's records, in the order in which they came. But those that have arrived together are put in the order of
+    /// their packet numbers. They may be copied to `out` for that.
     #[inline]
-    pub fn gather(&self, chain: &Chain<K>, out: &mut Gathered<'a>) {
-        let number =
-            |it: &Arrived<'_>| DataPacket::peek_number(it.body).filter(|_| it.head.kind.is_data());
+    pub fn gather<'s>(&'s self, chain: &Chain<K>, out: &'s mut Gathered<'a>) -> &'s [Arrived<'a>] {
+        if chain.is_plain {
+            return &self.records[chain.first.into()..=chain.last.into()];
+        }
+        let number = |it: &Arrived<'_>| peek_number(it.head.kind, it.body);
+        let (mut index, mut last) = (usize::from(chain.first), None);
         out.clear();
-        let mut index = chain.first;
         loop {
-            let (record, next) = self.records[usize::from(index)];
-            let own = number(&record);
-            let has_overtaken = |other: &&Arrived<'_>| {
-                let numbers = own.zip(number(other)).filter(|_| other.at == record.at);
-                numbers.is_some_and(|(own, other)| own.wrapping_sub(other).cast_signed() < 0)
-            };
-            match out.iter().rev().take(MAX_MOVE).take_while(has_overtaken).count() {
-                0 => out.push(record),
-                count => out.insert(out.len() - count, record),
+            let record = &self.records[index];
+            let own = self.numbers[index];
+            if is_before(own, last) {
+                let has_overtaken =
+                    |it: &&Arrived<'_>| it.at == record.at && is_before(own, number(it));
+                let count = out.iter().rev().take(MAX_MOVE).take_while(has_overtaken).count();
+                last = if count == 0 { own } else { last };
+                out.insert(out.len() - count, *record);
+            } else {
+                last = own;
+                out.push(*record);
             }
-            if next == 0 {
-                return;
+            match self.next[index] {
+                0 => return out,
+                next => index = next.into(),
             }
-            index = next;
         }
     }
 
@@ -189,6 +225,11 @@ impl<'a, K: Copy> Sorted<'a, K> {
     }
 }
 
+#[inline(always)]
+fn is_before(own: Option<u16>, other: Option<u16>) -> bool {
+    own.zip(other).is_some_and(|(own, other)| own.wrapping_sub(other).cast_signed() < 0)
+}
+
 #[cfg(test)]
 mod tests {
     use hawser_trunk::hop::{TrunkIndex, Via};
@@ -199,8 +240,10 @@ mod tests {
 
     /// Each record is its path, member, kind, packet number and time. Returns each chain's member and numbers.
     fn sort(records: &[(usize, u8, Kind, u16, u64)]) -> Vec<(u8, Vec<u16>)> {
-        let bodies =
-            Vec::from_iter(records.iter().map(|it| [&[0; 3][..], &it.3.to_be_bytes()].concat()));
+        let body = |it: &(_, _, Kind, u16, _)| {
+            [&[0; 8][..if it.2 == Kind::Control { 8 } else { 3 }], &it.3.to_be_bytes()].concat()
+        };
+        let bodies = Vec::from_iter(records.iter().map(body));
         let (mut sorted, via) =
             (Sorted::default(), Via::Client { trunk: TrunkIndex::FOREIGN, opening: 1 });
         let arrival = Arrival { via, members: u32::MAX, is_duplicate: false, has_opened: false };
@@ -210,18 +253,18 @@ mod tests {
             let header = Header { kind: DatagramType::Trunk, towards, path, connection };
             let envelope = Received::new(([192, 0, 2, 1], 1).into(), at, &[]).envelope;
             let head = RecordHead::new(kind, Console::FIRST, member);
-            assert!(sorted.set_origin(header, &arrival, &envelope));
-            assert!(
-                sorted
-                    .push(Arrived { head, body, at, datagram: 0, is_first: true }, || Some(member))
-            );
+            assert!(sorted.set_origin(&Origin { header, arrival, envelope }));
+            let record = Arrived { head, body, at, datagram: 0, is_first: true };
+            if !sorted.append(record) {
+                sorted.begin_chain(member, record);
+            }
         }
         let mut out = Gathered::new();
         Vec::from_iter(sorted.chains().iter().map(|chain| {
-            sorted.gather(chain, &mut out);
+            let records = sorted.gather(chain, &mut out);
             (
                 chain.connection,
-                out.iter().filter_map(|it| DataPacket::peek_number(it.body)).collect(),
+                records.iter().filter_map(|it| peek_number(it.head.kind, it.body)).collect(),
             )
         }))
     }
@@ -234,7 +277,7 @@ mod tests {
     }
 
     #[test]
-    fn only_data_that_has_arrived_together_is_put_in_order() {
+    fn only_what_has_arrived_together_is_put_in_order() {
         let (source, repair) = (Kind::Source, Kind::Repair);
         let records = [
             (repair, 1, 0),
@@ -245,6 +288,6 @@ mod tests {
             (source, 2, 1),
         ];
         let records = records.map(|(kind, number, at)| (0, 0, kind, number, at));
-        assert_eq!(sort(&records), [(0, vec![u16::MAX, 0, 1, 4, 3, 2])]);
+        assert_eq!(sort(&records), [(0, vec![u16::MAX, 0, 1, 3, 4, 2])]);
     }
 }

@@ -8,9 +8,9 @@ use hawser_schedule::PathState;
 use hawser_schedule::allocate::{Budget, Share};
 use hawser_schedule::congestion::Spacing;
 use hawser_schedule::interleaving::{Symbols, UsualLength};
-use hawser_schedule::lane::{Lane, Plan, Room};
+use hawser_schedule::lane::{Cadence, Lane, Plan, Room};
 use hawser_wire::format::symbol::Label;
-use hawser_wire::{MAX_PATHS, Time, TimeDelta, prefetch};
+use hawser_wire::{Footprint, MAX_PATHS, Time, TimeDelta, prefetch};
 
 use super::run::source_of;
 use super::{SOURCE_OVERHEAD, Window};
@@ -26,24 +26,26 @@ pub struct Lanes {
     is_unsettled: bool,
     /// The first symbol that the lanes have not had.
     admitted_until: u64,
-    /// Small messages share symbols. With fewer packets, a burst that is counted in packets lasts longer and costs more
-    /// misses. So they do only when the operator is short of bytes.
-    shares_symbols: bool,
     usual_len: UsualLength,
+    cadence: Cadence,
+    /// The first symbol after the last frame.
+    frame_end: u64,
     pub budget: Budget,
     /// Draws the seeds of the coding coefficients.
-    pub(super) rng: fastrand::Rng,
+    rng: fastrand::Rng,
 }
 
 impl Lanes {
-    pub fn new(window: Window, paths: usize, budget: Option<f64>, seed: u64) -> Self {
+    pub fn new(mut window: Window, paths: usize, budget: Option<f64>, seed: u64) -> Self {
+        window.shares_symbols = budget.is_some();
         Self {
             admitted_until: window.numbers().end,
             window,
             lanes: (0..paths).map(|_| Lane::default()).collect(),
             is_unsettled: false,
-            shares_symbols: budget.is_some(),
             usual_len: UsualLength::default(),
+            cadence: Cadence::default(),
+            frame_end: 0,
             budget: Budget::new(budget),
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -72,24 +74,20 @@ impl Lanes {
         self.retire_before(displaced.end);
         self.window.push(label, message);
         self.budget.add_message(message.len());
-        if !self.shares_symbols {
-            self.window.flush();
-        }
         self.admit_new_symbols(now, competing);
         true
-    }
-
-    /// Begins to fetch what it points to, as far as a frame will touch that.
-    pub fn fetch(&self) {
-        prefetch(&self.lanes[..]);
-        self.window.labels.fetch();
-        self.window.encoder().fetch();
     }
 
     /// Ends the frame, and drops the symbols that were sent before `since`. Returns whether it must [settle](Self::settle).
     pub fn end_frame(&mut self, now: Time, since: Time) -> bool {
         self.window.flush();
         self.admit_new_symbols(now, &[0; MAX_PATHS]);
+        if std::mem::replace(&mut self.frame_end, self.admitted_until) != self.admitted_until
+            && let Some(sent_at) = self.window.labels.newest()
+        {
+            let next = self.cadence.note_frame(now, sent_at);
+            self.lanes.iter_mut().for_each(|lane| lane.expect(next));
+        }
         self.retire_before(self.window.labels.first_live(since));
         std::mem::take(&mut self.is_unsettled)
     }
@@ -141,6 +139,11 @@ impl Lanes {
                 .any(|number| self.window.labels[number].carriers == 0)
     }
 
+    /// Whether any lane's repeats leave with later frames.
+    pub fn is_riding(&self) -> bool {
+        self.lanes.iter().any(|it| it.rides_until().is_some())
+    }
+
     /// The symbols of the window that the lanes have had.
     pub fn admitted(&self) -> Range<u64> {
         self.window.numbers().start..self.admitted_until
@@ -177,7 +180,8 @@ impl Lanes {
         let (gap, window) = (plan.packet_gap?, plan.window.last_chance);
         let until = self.window.labels.newest()? + window;
         // With one batch in a window, a burst takes neighbouring symbols together, and half as many more are missed.
-        (until > now).then_some(Spacing { gap, period: window / 2, until })
+        let next_frame = self.lanes[index].rides_until();
+        (until > now).then_some(Spacing { gap, period: window / 2, until, next_frame })
     }
 
     /// Call it after a run on a path, and in place of one that the path has no room for. See [`Lane::expire`].
@@ -205,7 +209,29 @@ impl Lanes {
         if let Some(number) = source_of(symbols) {
             self.window.labels[number].carriers |= 1 << index;
         }
+        // They come into the cache while this packet is encoded and tagged.
+        self.lanes[index].upcoming().for_each(|it| prefetch(self.window.encoder().symbol(it)));
         is_due
+    }
+
+    /// Notes what it points to, as far as the next frame needs that.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(&self.lanes[..]);
+        self.window.labels.note_footprint(footprint);
+        self.window.encoder().note_footprint(footprint);
+        self.lanes.iter().for_each(|it| it.note_footprint(&self.window.labels, footprint));
+    }
+
+    /// Appends the source, or encodes the repair, of these `symbols`. With none, it is filler.
+    #[inline(always)]
+    pub(super) fn write(&mut self, symbols: &Symbols, out: &mut Vec<u8>) {
+        let encoder = self.window.encoder();
+        if let Some(number) = source_of(symbols) {
+            out.extend_from_slice(&(number as u32).to_be_bytes());
+            out.extend_from_slice(encoder.symbol(number));
+        } else if !symbols.is_empty() {
+            encoder.write_repair(self.rng.u16(..), symbols, out);
+        }
     }
 }
 

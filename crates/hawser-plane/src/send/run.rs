@@ -1,26 +1,22 @@
 //! A *run*: the records of one stream that follow one another on one path at one instant.
 //!
-//! A run is chosen first, which takes only the symbols' numbers and lengths. Its bytes are then written in one loop, which
-//! knows what to fetch into the cache.
+//! What they share is looked up once: the hop with its MTU, the keys, and the path's limits. They are counted as one too.
 
 use arrayvec::ArrayVec;
-use hawser_codec::{Encoder, prefetch};
 use hawser_schedule::congestion::Pacing;
 use hawser_schedule::interleaving::Symbols;
 use hawser_schedule::lane::Room;
 use hawser_trunk::hop::Appender;
 use hawser_wire::format::Kind;
-use hawser_wire::format::packet::{DATA_OVERHEAD, DataWriter, StreamNumber};
+use hawser_wire::format::packet::{DataWriter, StreamNumber};
 use hawser_wire::{Time, TimeDelta};
 
 use super::Lanes;
 
 /// While several streams have packets due, a run ends once it has taken this much of the path.
 const FAIR_TURN: TimeDelta = TimeDelta::from_micros(200);
-/// A longer run is chosen and written in parts.
+/// A longer run is counted in parts.
 const PART: usize = 64;
-/// The symbols of a record are fetched while the one that is so many before it is written.
-const FETCHED_AHEAD: usize = 2;
 
 /// The limits of one run. A record may follow while the run has fewer bytes than a limit.
 pub struct Credit {
@@ -76,25 +72,13 @@ pub struct Run {
     pub is_contended: bool,
 }
 
-/// The records of a run that are written together.
+/// The records of a run that are counted together.
 #[derive(Default)]
 pub struct Records {
-    symbols: ArrayVec<Symbols, PART>,
     /// Their counted sizes.
-    sizes: ArrayVec<u16, PART>,
-    /// One bit for each whose symbols have waited, and so may have left the cache.
-    delayed: u64,
-}
-
-impl Records {
-    pub fn sizes(&self) -> &[u16] {
-        &self.sizes
-    }
-
-    /// For each record, its symbol's number if it is a source.
-    pub fn sources(&self) -> impl Iterator<Item = Option<u64>> {
-        self.symbols.iter().map(source_of)
-    }
+    pub sizes: ArrayVec<u16, PART>,
+    /// For each, its symbol's number if it is a source.
+    pub sources: ArrayVec<Option<u64>, PART>,
 }
 
 impl Run {
@@ -129,25 +113,28 @@ impl Run {
         })
     }
 
-    /// Replaces `records` by its next ones, and charges its credit for them. Returns false if it has ended before.
-    pub fn choose(
+    /// Appends its next records to `out`, charges its credit for them, and lists them in `records`. Returns false if it
+    /// has ended before.
+    pub fn write(
         &mut self,
         now: Time,
-        lanes: &mut Lanes,
-        (pacing, out): (&Pacing, &Appender<'_>),
+        (lanes, stream): (&mut Lanes, StreamNumber),
+        (pacing, mut packets): (&Pacing, DataWriter<'_>),
+        out: &mut Appender<'_>,
         records: &mut Records,
     ) -> bool {
         let Some(mut symbols) = self.next.take() else { return false };
         let backlog = pacing.backlog(now);
-        records.symbols.clear();
         records.sizes.clear();
-        records.delayed = 0;
+        records.sources.clear();
         loop {
-            let (lane, encoder) = (&lanes.all()[self.path], lanes.window.encoder());
-            let size = out.counted_size(DATA_OVERHEAD + content_len(encoder, &symbols));
-            records.delayed |= u64::from(lane.took_delayed_symbols()) << records.sizes.len();
-            records.symbols.push(symbols.clone());
+            let source = source_of(&symbols);
+            let kind = if source.is_some() { Kind::Source } else { Kind::Repair };
+            let content = |out: &mut _| lanes.write(&symbols, out);
+            let len = out.append(kind, |out| packets.write(kind, stream, out, content));
+            let (size, lane) = (out.counted_size(len), &lanes.all()[self.path]);
             records.sizes.push(size as u16);
+            records.sources.push(source);
             let Credit { bytes, records: count, last, .. } = &mut self.credit;
             (*bytes, *count, *last) = (*bytes + size, *count + 1, size);
             let goes_on = if self.is_filler() {
@@ -167,52 +154,11 @@ impl Run {
     }
 }
 
-impl Lanes {
-    /// Encodes, tags and appends the `records` of the stream with this number.
-    pub fn write(
-        &mut self,
-        records: &Records,
-        (stream, mut packets): (StreamNumber, DataWriter<'_>),
-        out: &mut Appender<'_>,
-    ) {
-        let (encoder, all) = (self.window.encoder(), &records.symbols[..]);
-        let fetch = |index: usize| {
-            if let Some(symbols) = all.get(index).filter(|_| records.delayed >> index & 1 != 0) {
-                symbols.iter().for_each(|run| prefetch(encoder.symbol(run.start)));
-            }
-        };
-        (0..FETCHED_AHEAD).for_each(fetch);
-        for (index, symbols) in all.iter().enumerate() {
-            fetch(index + FETCHED_AHEAD);
-            let source = source_of(symbols);
-            let kind = if source.is_some() { Kind::Source } else { Kind::Repair };
-            let content = |out: &mut Vec<u8>| match source {
-                Some(number) => {
-                    out.extend_from_slice(&(number as u32).to_be_bytes());
-                    out.extend_from_slice(encoder.symbol(number));
-                }
-                None if symbols.is_empty() => {}
-                None => encoder.write_repair(self.rng.u16(..), symbols, out),
-            };
-            out.append(kind, |out| packets.write(kind, stream, out, content));
-        }
-    }
-}
-
 /// A packet of one symbol is a source.
 #[inline]
 pub(super) fn source_of(symbols: &Symbols) -> Option<u64> {
     match &symbols[..] {
         [run] if run.end - run.start == 1 => Some(run.start),
         _ => None,
-    }
-}
-
-#[inline]
-fn content_len(encoder: &Encoder, symbols: &Symbols) -> usize {
-    match source_of(symbols) {
-        Some(number) => size_of::<u32>() + encoder.symbol_len(number),
-        None if symbols.is_empty() => 0,
-        None => encoder.repair_len(symbols),
     }
 }

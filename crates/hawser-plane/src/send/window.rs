@@ -29,6 +29,9 @@ pub struct Window {
     /// The most bytes of a message that fit in one symbol.
     max_piece: usize,
     next_seq: Seq,
+    /// Small messages share symbols. With fewer packets, a burst that is counted in packets lasts longer and costs more
+    /// misses. So they do only when the operator is short of bytes.
+    pub(super) shares_symbols: bool,
     /// Small messages that have not been sealed yet, as pieces, and their symbol's label.
     bundle: Vec<u8>,
     bundle_label: Option<Label>,
@@ -44,6 +47,7 @@ impl Window {
             symbols_per_message: 1.0,
             max_piece: max_symbol - symbol::OVERHEAD - Piece::OVERHEAD,
             next_seq: Seq(0),
+            shares_symbols: false,
             bundle: Vec::new(),
             bundle_label: None,
         }
@@ -72,14 +76,14 @@ impl Window {
         if len <= self.max_piece { 1 } else { len.div_ceil(self.max_piece) }
     }
 
-    /// Takes the next message, or one whose number was skipped. Small messages in order share a symbol until the next
+    /// Takes the next message, or one whose number was skipped. Small messages in order may share a symbol until the next
     /// [`flush`](Self::flush).
     pub fn push(&mut self, label: Label, message: &[u8]) {
         let is_next = label.seq == self.next_seq;
         self.next_seq.0 += u64::from(is_next);
         self.symbols_per_message +=
             (self.pieces(message.len()) as f64 - self.symbols_per_message) / RECENT_MESSAGES;
-        let small = is_next && message.len() <= self.max_piece / 4;
+        let small = self.shares_symbols && is_next && message.len() <= self.max_piece / 4;
         if !small || self.bundle.len() + message.len() > self.max_piece {
             self.flush();
         }

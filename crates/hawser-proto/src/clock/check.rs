@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::{Footprint, Time, TimeDelta};
 
 use super::Correction;
 use super::offset::{Bound, Offset, TOLERANCE, UNBOUNDED, drift, duration, local_time};
@@ -204,6 +204,13 @@ impl Check {
     /// Longer routes may mask a pause of this end, but for this heartbeat.
     pub fn suspect_masking(&mut self, quick: QuickHeartbeat) {
         self.quick = self.quick.filter(|it| !it.has_lasted()).or(Some(quick));
+    }
+
+    /// Notes its doubts and its bounds.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add_from(&self.doubts, 0, 16);
+        footprint.add_back(&self.doubts, 1);
+        footprint.add_from(&self.uses, 0, MOST_USES);
     }
 
     pub fn samples(&self) -> &RecentSamples {

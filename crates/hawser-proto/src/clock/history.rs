@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use hawser_wire::Time;
+use hawser_wire::{Footprint, Time};
 
 use super::offset::{Bound, Offset};
 
@@ -28,6 +28,12 @@ impl History {
     /// The bound for a message with this stamp, unless it is the present one.
     pub fn bound_for(&self, stamp: Time) -> Option<Bound> {
         self.0.iter().rev().take_while(|step| stamp <= step.until).last().map(|step| step.bound)
+    }
+
+    /// Notes what that reads for a recent stamp.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(self);
+        footprint.add_back(&self.0, 0);
     }
 
     /// The bound rises from `old`, by a sample that the sender took at `until` or before.

@@ -39,8 +39,14 @@ impl Shift {
         (self.after.mean - self.before.mean).abs()
     }
 
-    pub fn has_moved(self) -> bool {
-        self.size() > TOLERANCE
+    /// Whether it is large enough to be one half of a [mirrored](Self::mirrors) pair. Most are not, and need no look at the other.
+    pub fn is_clear(self, jitter: Offset, eighths: Offset) -> bool {
+        self.size() > TOLERANCE.max(self.range(jitter) * eighths / 8)
+    }
+
+    /// So few samples may span much less than their range, but they show a spell of jitter sooner.
+    fn range(self, jitter: Offset) -> Offset {
+        (self.before.most - self.before.least).max(jitter * 7 / 8)
     }
 
     /// Whether all of these delays lie within half of the `other` shift. A pause moves those of every path alike.
@@ -58,9 +64,7 @@ impl Shift {
     pub fn mirrors(self, quicker: Self, floor: Offset, jitter: Offset, eighths: Offset) -> bool {
         let (rise, fall) =
             (self.after.mean - self.before.mean, quicker.before.mean - quicker.after.mean);
-        // So few samples may span much less than their range, but they show a spell of jitter sooner.
-        let spread = |it: Self| it.before.most - it.before.least;
-        let range = spread(self).max(spread(quicker)).max(jitter * 7 / 8);
+        let range = self.range(jitter).max(quicker.range(jitter));
         rise.min(fall) > TOLERANCE.max(range * eighths / 8)
             && rise.max(fall) < 2 * rise.min(fall) + TOLERANCE
             && floor - quicker.after.mean > range / 8

@@ -47,6 +47,7 @@ impl Fixture {
     fn round_trip_with(&mut self, queued: TimeDelta, echo_queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + self.delay + queued - self.ahead);
         let control = Control {
+            failover: None,
             handover: Default::default(),
             at: arrived,
             busy: true,
@@ -56,6 +57,7 @@ impl Fixture {
             report_every: TICK,
             rush: false,
             rests: false,
+            overflows: false,
             echo: Some(Echo { path: self.route[0], left, arrived }),
             wall: Some(WallOffset(AHEAD.as_nanos() as i64)),
         };

@@ -10,6 +10,8 @@ use std::net::SocketAddr;
 use hawser_codec::Work;
 use hawser_trunk::PathConfig;
 use hawser_wire::format::Kind;
+use hawser_wire::format::hop::{LEAST_URGENT_BYTES, URGENT_RATE};
+use hawser_wire::pacer::Pacer;
 use hawser_wire::work_budget::WorkBudget;
 use hawser_wire::{Rate, Time, TimeDelta};
 
@@ -61,6 +63,8 @@ pub struct Budgets {
     total: Work,
     /// Packets that were not handled, because a budget was used up.
     pub dropped_packets: u64,
+    /// For the symbols that are [taken early](super::Connection::take_early). It is a relay's allowance.
+    early: Pacer,
 }
 
 /// For one path's recoded packets.
@@ -87,6 +91,7 @@ impl Budgets {
             unfinished: false,
             total: Work(0),
             dropped_packets: 0,
+            early: Pacer::new(URGENT_RATE),
         }
     }
 
@@ -168,6 +173,11 @@ impl Budgets {
 
     pub fn is_unfinished(&self) -> bool {
         self.unfinished
+    }
+
+    /// Counts a symbol of so many `bytes` that is to be taken early, and returns whether it may be.
+    pub fn admit_early(&mut self, now: Time, bytes: usize) -> bool {
+        self.early.admit(now, bytes.max(LEAST_URGENT_BYTES), RELAY_DEPTH)
     }
 
     /// All the work that has been charged.

@@ -69,9 +69,15 @@ impl Connection {
     pub(super) fn wants_answer(&self, now: Time) -> bool {
         let is_busy = self.activity.is_busy(now);
         if !self.activity.is_paced() {
-            return is_busy || self.search.is_calling(now);
+            return is_busy || self.search.is_calling(now) || self.may_be_deaf();
         }
         !self.activity.is_answering() && (is_busy || self.search.is_on() || self.is_opening())
+    }
+
+    /// Whether it is a controller that misses its crane. It can say that it is deaf only while it asks for answers.
+    fn may_be_deaf(&self) -> bool {
+        let is_console = self.config.handover.is_some() && self.config.role == Role::Initiator;
+        is_console && self.search.is_on() && self.confirmed_session().is_some()
     }
 
     /// Whether a stream of its session has no epoch at one of the ends yet, or a question has no answer.

@@ -4,7 +4,7 @@
 //! add the rest: whose messages an epoch has, those that come out of turn, the time that each hop needs,
 //! and what the first connection finds out later.
 
-use hawser_wire::{MAX_MESSAGE, StreamId, Time, TimeDelta, Upstream};
+use hawser_wire::{Counted, MAX_MESSAGE, StreamId, Time, TimeDelta, Upstream};
 
 use super::{BUSY_AFTER_CHANGE, Connection};
 use crate::{Checked, Epoch};
@@ -96,6 +96,16 @@ impl Connection {
             self.note_message(now, stream);
             self.tell_soon(now);
         }
+    }
+
+    /// Tells the receiver where a send stream's present epoch stands in its count. It goes with the next control packets.
+    pub fn set_count(&mut self, now: Time, stream: StreamId, counted: Counted) {
+        self.senders.set_count(now, stream, counted);
+    }
+
+    /// What the peer has newly told of that, if this is the latest epoch of a receive stream.
+    pub fn poll_count(&mut self, epoch: Epoch) -> Option<Counted> {
+        self.receivers.poll_count(epoch)
     }
 
     /// A receive stream's deliveries from this time on may yet be corrected. There is none if a claim about the clocks

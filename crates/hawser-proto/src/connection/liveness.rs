@@ -244,6 +244,7 @@ mod tests {
     fn control(millis: u64, interval: TimeDelta) -> Control {
         let (echo, wall, report) = (None, None, None);
         Control {
+            failover: None,
             at: at(millis),
             busy: false,
             load: Default::default(),
@@ -251,6 +252,7 @@ mod tests {
             report_every: TICK,
             rush: false,
             rests: false,
+            overflows: false,
             echo,
             wall,
             report,

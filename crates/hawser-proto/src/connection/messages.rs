@@ -1,7 +1,7 @@
 //! Taking the application's messages.
 //!
-//! Most come in frames. What a frame's first message does for the connection holds for the rest: it wakes the stream, keeps
-//! the connection busy, and begins to fetch what will send them.
+//! Most come in frames. What a frame's first message does for the connection holds for the rest: it wakes the stream, and
+//! keeps the connection busy.
 
 use hawser_wire::{MAX_MESSAGE, Seq, StreamId, Time};
 
@@ -57,13 +57,8 @@ impl Connection {
     }
 
     fn begin_frame(&mut self, now: Time, stream: StreamId) -> Result<usize, SendError> {
-        let index = self.senders.position(stream);
-        index.into_iter().for_each(|it| self.senders.fetch(it));
         self.note_message(now, stream);
-        let session = self.session.as_ref().ok_or(SendError::NoEpoch)?;
-        session.paths.iter().for_each(|path| path.fetch());
-        self.hops.iter().for_each(|hop| hop.fetch());
-        index.ok_or(SendError::NoEpoch)
+        self.session.as_ref().and(self.senders.position(stream)).ok_or(SendError::NoEpoch)
     }
 
     /// Numbers `count` messages that were lost before they got here, as when a socket overflows.

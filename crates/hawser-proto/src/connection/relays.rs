@@ -1,13 +1,32 @@
-//! What an initiator tells the pool of each path, which chooses the relay.
+//! What a connection tells the pool of each path, which chooses the relay, and what it does after a failover.
 
 use hawser_trunk::hop::{PathHealth, PathReading, Trunks};
-use hawser_wire::format::control::ThreadLoad;
+use hawser_wire::format::control::{Failover, ThreadLoad};
 use hawser_wire::{Time, TimeDelta};
 
 use super::Connection;
 use crate::Alarm;
 
 impl Connection {
+    /// If this path has just left a silent relay, it sends again what can still arrive in time, and tells the peer.
+    pub(super) fn follow_failover(&mut self, now: Time, index: usize) {
+        let link = &mut self.hops[index].link;
+        let (true, Some(session)) = (link.take_failover(), &mut self.session) else { return };
+        if session.paths[index].incoming.set_relay(link.next_hop()) {
+            self.receivers.forget_relay(index);
+        }
+        session.paths.iter_mut().for_each(|path| path.control.request());
+        self.senders.send_again(now, index);
+        self.transmit_at_once();
+    }
+
+    pub(super) fn failover_frame(&self, now: Time) -> Option<(usize, Failover)> {
+        self.hops
+            .iter()
+            .enumerate()
+            .find_map(|(index, hop)| Some((index, hop.link.failover_frame(now)?)))
+    }
+
     /// Lets a path's pool try another relay if the path fails or is sick.
     pub(super) fn check_relay(&mut self, now: Time, index: usize, trunks: &mut Trunks) {
         let Some(session) = &self.session else { return };

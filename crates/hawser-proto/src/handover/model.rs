@@ -368,7 +368,7 @@ impl Handover {
             Intent::TakeWaiting => {
                 state.check(rightful.is_none() && !is_released, Breach::UndoneRelease)
             }
-            Intent::StandBy | Intent::Stalling => {
+            Intent::StandBy | Intent::Stalling | Intent::Unanswered => {
                 let is_due = state.crane.controller_is_silent && rightful.is_some();
                 state.check(is_due, Breach::NeedlessTakeover);
             }

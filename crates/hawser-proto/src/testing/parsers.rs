@@ -5,11 +5,11 @@ use hawser_wire::format::handshake::{Initiation, Offer, Response};
 use hawser_wire::format::hop::{
     Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion,
 };
-use hawser_wire::format::hop_receipt::{HopReceipt, SkippedPacket};
-use hawser_wire::format::packet::{ControlPacket, DataPacket, RecodedPacket};
+use hawser_wire::format::hop_receipt::HopReceipt;
+use hawser_wire::format::packet::{Content, ControlPacket, Data, DataPacket, RecodedPacket};
 use hawser_wire::format::symbol::{Piece, Sealed};
 use hawser_wire::format::trunk::{OwnRecord, TrunkDatagram, covered_towards_client};
-use hawser_wire::format::{DatagramType, Header, Reader};
+use hawser_wire::format::{DatagramType, Header, Kind, Reader};
 use hawser_wire::{ConnectionId, Role, Time};
 
 use crate::ConnectionConfig;
@@ -53,7 +53,7 @@ pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) 
     );
     rewrite(bytes, |it| RelayStatus::read(&mut Reader::new(it)).ok(), RelayStatus::write);
     rewrite(bytes, |it| HopReceipt::parse(it).ok(), HopReceipt::write);
-    _ = SkippedPacket::read(&mut Reader::new(bytes));
+    _ = Data::parse(Kind::Skipped, bytes).map(|it| Content::parse(it.kind, it.content, 0));
     rewrite_frames(bytes);
     if let Ok(piece) = Piece::parse(bytes) {
         assert!(bytes.starts_with(&[&piece.head(), piece.bytes].concat()));

@@ -16,8 +16,8 @@ use hawser_wire::{Console, DropReason, MTU_RANGE, Time, TimeDelta};
 
 use super::intake::Intake;
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
-use crate::hop_receipts::NextHop;
-use crate::recoding::{Plan, Recoding};
+use crate::hop_receipts::{NextHop, skip};
+use crate::recoding::{Plan, Recoding, equation_room};
 use crate::tokens::{Limits, Tokens};
 use crate::{Origin, Recode};
 
@@ -68,7 +68,9 @@ impl ForwardingEntry {
         (arrived, record): Arrived<'_>,
         out: &mut Sending<'_>,
     ) -> Result<(), DropReason> {
-        let End { attachment, last_hop, .. } = &mut self.ends[author.0];
+        let End { attachment, last_hop, urgent, .. } = &mut self.ends[author.0];
+        let urgent = record.head.urgent && urgent.passes_on(arrived, record.body.len());
+        let record = Record { head: RecordHead { urgent, ..record.head }, ..record };
         last_hop.take_if(|_| attachment.as_ref().is_none_or(|it| it.report.receipts.is_none()));
         last_hop.iter_mut().for_each(|hop| hop.note_control(arrived, record));
         let to = self.attachment(receiver).as_mut().ok_or(DropReason::NoPeer)?;
@@ -147,22 +149,25 @@ impl ForwardingEntry {
     ) -> Result<bool, DropReason> {
         let (flow, packet) = (&self.flows[flow], DataPacket::parse(body)?);
         let ends = self.ends.get_disjoint_mut([flow.intake.author.0, flow.receiver.0]);
-        let Ok([author, End { attachment: Some(to), .. }]) = ends else {
+        let Ok([author, End { attachment: Some(to), has, .. }]) = ends else {
             return Err(DropReason::NoPeer);
         };
         author.receiver = Some(flow.receiver);
         if let Some(request) = flow.receipts {
             author.last_hop.get_or_insert_default().note_data(arrived, request, head.kind, &packet);
         }
+        let urgent = head.urgent && author.urgent.passes_on(arrived, body.len());
         let (head, backlog) =
-            (RecordHead { console: flow.console, ..head }, to.outbound.backlog(out.now));
+            (RecordHead { console: flow.console, urgent, ..head }, to.outbound.backlog(out.now));
         let (limits, mut hop) = (tokens.limits(flow.intake.token), author.next_hop.as_deref_mut());
-        let mut served = hop.as_mut().filter(|it| it.repairs.serves(out.now, packet.stream));
-        let is_served = served.is_some();
+        let served = hop.as_ref().filter(|it| it.repairs.serves(out.now, packet.stream));
+        let (is_served, now) = (served.is_some(), out.now);
         // An ECN mark must reach the receiver.
         let may_skip = flow.may_skip && !head.congested && backlog <= FORWARD_BACKLOG;
-        let is_skipped =
-            may_skip && served.as_mut().is_some_and(|it| it.skip(head, &packet, to, out));
+        let mut skip = |known: &_| skip((head, &packet), known, to, out);
+        let is_skipped = may_skip
+            && (served.and_then(|it| it.known(now, &packet)).is_some_and(&mut skip)
+                || has.known(now, &packet).is_some_and(|it| skip(&it)));
         let is_replaced = matches!(flow.plan.mode, Recode::All { .. })
             && author.recoding.settle(arrived, &mut limits.work);
         if !is_skipped && !is_replaced {
@@ -187,9 +192,13 @@ impl Flow {
         recoding: &mut Recoding,
         hop: Option<(&mut NextHop, TimeDelta)>,
         limits: &mut Limits,
-        Sending { stats, .. }: &mut Sending<'_>,
+        Sending { stats, staging, is_late, .. }: &mut Sending<'_>,
     ) -> Result<(), DropReason> {
         let awaits_receipt = self.plan.awaits_receipt && hop.is_some();
+        if *is_late && self.plan.mode == Recode::Fitted && !awaits_receipt {
+            recoding.leave_out(arrived);
+            return Ok(());
+        }
         let (mut plan, is_source) = (Plan { awaits_receipt, ..self.plan }, kind == Kind::Source);
         // Sparse repairs are made in the sender's place, so they count against its token.
         if !is_source || limits.inbound.backlog(arrived) > FORWARD_BACKLOG {
@@ -205,7 +214,7 @@ impl Flow {
         }
         let bytes = self.intake.overhead + DATA_OVERHEAD + packet.content.len();
         limits.inbound.spend(arrived, (bytes as f64 * plan.sparse) as usize);
-        stats.work += recoding.buffer(arrived, kind, packet, &plan)?;
+        stats.work += recoding.buffer(arrived, kind, packet, &plan, staging)?;
         if let Some((hop, packet_time)) = hop.filter(|_| is_awaited) {
             hop.note_source(arrived, packet, (plan.window, packet_time));
         }
@@ -228,7 +237,8 @@ fn plan(mode: Recode, request: RecodingRequest, to: &Attachment) -> Plan {
     };
     let window = EncodingWindow::with_last_chance(request.horizon, packet_time(to));
     let window = if request.may_batch { window } else { window.punctual() };
-    Plan { mode, dense, sparse, window, awaits_receipt: is_short, may_batch: request.may_batch }
+    let (may_batch, room) = (request.may_batch, equation_room(to));
+    Plan { mode, dense, sparse, window, awaits_receipt: is_short, may_batch, room }
 }
 
 fn packet_time(to: &Attachment) -> TimeDelta {

@@ -1,20 +1,24 @@
 //! The forwarding entry for one path of one connection: an attachment for each end, and its recoding.
 
+mod footprint;
 mod forward;
 mod intake;
 mod repairs;
 mod service;
 mod status;
 
+use hawser_codec::Staging;
 use hawser_trunk::hop::{Attachment, TrunkId, TrunkServer};
 use hawser_wire::pacer::Pacer;
-use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, Outbox, Rate, Role, Time, TimeDelta, TokenClaims};
+use hawser_wire::{
+    Console, DEFAULT_KEEP_ALIVE, Footprint, Outbox, Rate, Role, Time, TimeDelta, TokenClaims,
+};
 
 use self::forward::Flow;
 pub use self::forward::{FlowKey, Revision};
 pub use self::status::Occasion;
 use super::admission::{Admission, Reservation};
-use super::hop_receipts::{LastHop, NextHop};
+use super::hop_receipts::{LastHop, NextHop, TrunkReceipts};
 use super::overload::Rank;
 use super::recoding::Recoding;
 use super::urgency::UrgentAllowance;
@@ -26,9 +30,12 @@ const FORWARD_BACKLOG: TimeDelta = TimeDelta::from_millis(10);
 /// What an entry needs to send.
 pub struct Sending<'a> {
     pub now: Time,
+    /// The relay has no time to recode.
+    pub is_late: bool,
     pub server: &'a mut TrunkServer,
     pub outbox: &'a mut Outbox,
     pub stats: &'a mut RelayStats,
+    pub staging: &'a mut Staging,
 }
 
 /// An end's place in its entry.
@@ -46,6 +53,8 @@ pub struct ForwardingEntry {
     flows: Vec<Flow>,
     /// The time of its flows' records that the fair queue has not been told of.
     pub uncharged: TimeDelta,
+    /// For the records of each role.
+    footprints: [Footprint; 2],
 }
 
 struct End {
@@ -58,6 +67,7 @@ struct End {
     /// The receipts for the two hops of what it sends, if it has asked for them.
     last_hop: Option<Box<LastHop>>,
     next_hop: Option<Box<NextHop>>,
+    has: TrunkReceipts,
     /// Holds it to its path's own rate, if its token is shared with another path.
     own_rate: Pacer,
     /// Limits what a console sends while it is not in control.
@@ -69,8 +79,8 @@ struct End {
 
 impl ForwardingEntry {
     pub fn new(rank: Rank) -> Self {
-        let (reservation, timer, flows, uncharged) = Default::default();
-        Self { rank, ends: Vec::with_capacity(2), reservation, timer, flows, uncharged }
+        let (reservation, timer, flows, uncharged, footprints) = Default::default();
+        Self { rank, ends: Vec::with_capacity(2), reservation, timer, flows, uncharged, footprints }
     }
 
     /// The end that holds the token for this role and console.
@@ -89,6 +99,7 @@ impl ForwardingEntry {
                 receiver: None,
                 last_hop: None,
                 next_hop: None,
+                has: TrunkReceipts::default(),
                 own_rate: Pacer::new(Rate(0)),
                 standby: Pacer::new(Rate(0)),
                 confirmations: 0,
@@ -198,7 +209,7 @@ impl ForwardingEntry {
             self.reservation.take_if(|it| !in_use || it.has_lapsed(now, allowance))
         {
             admission.release(lapsed);
-            self.flows = Vec::new();
+            (self.flows, self.footprints) = Default::default();
             for end in &mut self.ends {
                 end.recoding.clear();
                 (end.last_hop, end.next_hop) = (None, None);

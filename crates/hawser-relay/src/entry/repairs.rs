@@ -2,13 +2,13 @@
 
 use hawser_codec::Work;
 use hawser_wire::format::Kind;
-use hawser_wire::format::hop_receipt::HopReceipt;
+use hawser_wire::format::hop_receipt::{HopReceipt, Progress};
 use hawser_wire::format::trunk::RecordHead;
 use hawser_wire::{DropReason, Time, TimeDelta};
 
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
-use crate::Recode;
 use crate::admission::Admission;
+use crate::{Origin, Recode};
 
 /// The longest queue that recoded packets may build. They use only spare bandwidth, and delay the others by this at most,
 /// unless their sender lets them have a burst like its own.
@@ -44,7 +44,14 @@ impl ForwardingEntry {
         Ok(())
     }
 
-    /// Sends the receipts, Skipped records and hop repairs that are due. They are few, and the sender has left out its
+    /// Takes in its entry of a receipt that has come in this trunk.
+    pub fn handle_progress(&mut self, origin: &Origin, progress: Progress) {
+        if let Some(from) = self.author_in(origin.trunk) {
+            self.ends[from.0].has.add(origin.arrived, progress);
+        }
+    }
+
+    /// Sends the receipts and hop repairs that are due. They are few, and the sender has left out its
     /// own repairs for them. So a relay that is late sends them too.
     pub fn serve_receipts(
         &mut self,
@@ -72,7 +79,6 @@ impl ForwardingEntry {
             {
                 author.recoding.repair(symbol, head, receiver, rng.u16(..), out);
             }
-            hop.send_skipped(head, receiver, out);
             if hop.take_news(now) {
                 self.send_status(EndIndex(from), admission, out);
             }
@@ -91,8 +97,9 @@ impl ForwardingEntry {
         for from in 0..self.ends.len() {
             let Some(to) = self.ends[from].receiver else { continue };
             if self.is_standby(EndIndex(from)) {
-                self.ends[from].recoding.cancel();
+                self.ends[from].recoding.cancel(out.staging);
             }
+            self.ends[from].recoding.mix(out.now, out.staging);
             let Ok([author, receiver]) = self.ends.get_disjoint_mut([from, to.0]) else { continue };
             // The responder's number is 0, so this is the initiator's.
             let console = author.console.max(receiver.console);
@@ -112,7 +119,7 @@ impl ForwardingEntry {
         }
     }
 
-    /// When a sparse repair is next due, and its hop has room for a few.
+    /// When a recoded packet or a receipt is next due, and its hop has room for a few.
     pub fn next_recoding(&self) -> Option<Time> {
         let of_author = |end: &End| {
             let due = end.recoding.next_due()?;
@@ -129,7 +136,7 @@ impl ForwardingEntry {
     }
 
     /// Gives up the recoded packets that are scheduled.
-    pub fn cancel_recoding(&mut self) {
-        self.ends.iter_mut().for_each(|end| end.recoding.cancel());
+    pub fn cancel_recoding(&mut self, out: &mut Sending<'_>) {
+        self.ends.iter_mut().for_each(|end| end.recoding.cancel(out.staging));
     }
 }

@@ -63,16 +63,16 @@ impl ForwardingEntry {
             && (!head.kind.is_data() || DataPacket::parse(body).is_ok_and(|it| lists(it.stream)))
     }
 
-    /// Counts an urgent record, and returns whether it is within its author's allowance.
+    /// Counts a record that is not refused, and returns whether it is within its author's allowance. One that `is_whole` needs none.
     pub fn admit_urgent(
         &mut self,
         arrived: Time,
         author: EndIndex,
         bytes: usize,
-        service: Service,
+        is_whole: bool,
     ) -> bool {
         let is_standby = self.is_standby(author);
-        self.ends[author.0].urgent.admit(arrived, bytes, service, is_standby)
+        self.ends[author.0].urgent.admit(arrived, bytes, is_whole, is_standby)
     }
 
     /// Makes or keeps the connection active. Returns false if the relay has no room for it.

@@ -104,6 +104,7 @@ impl ForwardingEntry {
                 receipts,
                 onward_timeout_ms,
                 only_urgent,
+                heartbeats: carrying && out.server.grant_heartbeats(now, attachment),
                 dropped: service == Service::Nothing || admission.overload.has_just_dropped(now),
             };
             if !(occasion == Occasion::Report && attachment.may_leave_out(now, status)) {

@@ -47,6 +47,10 @@ pub struct Allocation {
     pub is_exempt: bool,
     /// Each symbol is sent once more, besides its sparse repairs.
     pub extra_repeat: bool,
+    /// Its repairs are plain repeats. They and its filler may leave with later messages, if those come steadily.
+    pub may_ride: bool,
+    /// It loses packets, few others work, and none of them has more time. So its last repeat must keep its age.
+    pub has_last_chance: bool,
     /// While a symbol can still be repaired, the path sends a packet this often on average, if need be as filler.
     pub packet_gap: Option<TimeDelta>,
     /// The path neither loses nor stalls.

@@ -16,6 +16,8 @@ pub struct Goal {
     pub symbol_rate: f64,
     /// The mean for its recent messages. A message is lost if any of its symbols is.
     pub symbols_per_message: f64,
+    /// Its frames come at a steady interval, and some of its repeats ride with them.
+    pub is_steady: bool,
     /// See [`is_rate_test`](super::is_rate_test).
     pub tests_rate: bool,
     pub allowance: Allowance,
@@ -39,6 +41,7 @@ impl Goal {
             share: 1.0,
             symbol_rate: 2_000.0,
             symbols_per_message: 1.0,
+            is_steady: false,
             tests_rate: false,
             allowance: Allowance::UNLIMITED,
         }

@@ -145,6 +145,7 @@ impl<'a> Planner<'a> {
                 is_tight,
                 relay_batches: !is_tight && relay_may_batch(path),
                 is_short,
+                has_last_chance: self.has_last_chance(path),
                 is_reliable: is_planned && path.is_clean() && !path.may_stall(),
                 state,
                 time_share,

@@ -9,12 +9,14 @@ use super::goal::Goal;
 use super::hop_receipts::Receipts;
 use super::planner::{Load, Loads, Planner};
 use super::ratios::MAX_RATIO;
-use super::slow_streams::packet_gap;
 
 /// A path with this capacity carries three copies of a stream in under a third of its rate.
 pub const CHEAP_CAPACITY: f64 = 10.0;
 /// Where no other path covers its losses, three copies of an urgent stream may take three quarters.
 const SOLE_PATH_CAPACITY: f64 = 4.0;
+/// A stream's repeats and filler may leave in one burst with its messages on a path that has this capacity. On a thinner one
+/// they take too long.
+const RIDING_CAPACITY: f64 = 100.0;
 
 enum Repairs {
     /// The stream is urgent, and the path hardly notices it. Each symbol has so many plain repeats.
@@ -72,7 +74,7 @@ impl Protection {
             receipts,
             packet_gap: filler_window
                 .filter(|_| !is_repaired_by_hops)
-                .map(|window| packet_gap(path, window)),
+                .map(|window| planner.packet_gap(path, window)),
             is_punctual: is_slow || (is_sparse && path.fade_excess() > 1.0),
         }
     }
@@ -88,14 +90,19 @@ impl Protection {
             window: if self.is_punctual { path.window.punctual() } else { path.window },
             ..Allocation::default()
         };
-        let repeated = |sparse| Allocation { copies: Share::ALL, sparse, ..plain };
+        // Beside busier streams a send of its own is no great cost. A long message is a burst, which its repeats would double.
+        let may_ride =
+            !goal.is_minority && goal.symbols_per_message < 2.0 && path.capacity >= RIDING_CAPACITY;
+        let repeated = |sparse| Allocation { copies: Share::ALL, sparse, may_ride, ..plain };
         match self.repairs {
             // Other streams fill queues and delay its packets. Where they are most of the traffic, it gets one more repeat.
             Repairs::Urgent(repeats) => {
                 Allocation { is_exempt: true, extra_repeat: goal.is_minority, ..repeated(repeats) }
             }
             Repairs::None => plain,
-            Repairs::Alone(spare) => Allocation { repeats: true, ..repeated(spare) },
+            Repairs::Alone(spare) => {
+                Allocation { repeats: true, may_ride: false, ..repeated(spare) }
+            }
             Repairs::Slow(repeats) => repeated(repeats),
             Repairs::Coded(Coding { staggered, sparse, dense, recoded, delegated }) => {
                 Allocation { staggered, sparse, dense, recoded, delegated, ..plain }

@@ -21,8 +21,12 @@ const SURELY_CLEAN: f64 = 0.0025;
 const CUT_AFTER: TimeDelta = TimeDelta::from_millis(100);
 /// The longest encoding window holds the packets of so many bursts...
 const BURSTS_IN_WINDOW: f64 = 1.5;
-/// ...but filler brings a path to at most 2,000 packets a second.
+/// ...but filler brings a path to at most 2,000 packets a second, apart from what it takes over.
 const MIN_PACKET_GAP: TimeDelta = TimeDelta::from_micros(500);
+/// A path with at most this share of the longest window leaves its filler to that window's path...
+const FAR_LESS_TIME: f64 = 2.0 / 3.0;
+/// ...if that has room for so many times its own packets.
+const AMPLE_PACKETS: f64 = 8.0;
 /// With this capacity for all streams together, a path can send each twice and still has room for their bursts.
 const DOUBLING_CAPACITY: f64 = 2.7;
 
@@ -58,10 +62,45 @@ impl Planner<'_> {
         let is_spare = path.capacity >= CHEAP_CAPACITY || path.reserved >= 2.0;
         (all_fit || is_spare) && path.room_for_repairs() >= 2.0
     }
-}
 
-/// The mean time between a path's packets that ends its bursts within `window`.
-pub fn packet_gap(path: &PathEstimate, window: TimeDelta) -> TimeDelta {
-    let packets = (path.weighted_burst * BURSTS_IN_WINDOW).max(1.0);
-    window.scaled(1.0 / packets).max(MIN_PACKET_GAP)
+    /// See [`Allocation::has_last_chance`](super::Allocation::has_last_chance).
+    pub fn has_last_chance(&self, path: &PathEstimate) -> bool {
+        !path.is_clean()
+            && self.relied_on().count() < 3
+            && self.relied_on().all(|it| it.window.last_chance <= path.window.last_chance)
+    }
+
+    /// The mean time between a path's packets that ends its bursts within `window`.
+    ///
+    /// What counts is the sum over all paths of the packets between a symbol and its last repeat. So a packet is worth most
+    /// on the path with the most time. For a steady stream that one takes over the filler of those that have far less.
+    pub fn packet_gap(&self, path: &PathEstimate, window: TimeDelta) -> TimeDelta {
+        let own_gap = |it: &PathEstimate| {
+            let packets = (it.weighted_burst * BURSTS_IN_WINDOW).max(1.0);
+            window.scaled(1.0 / packets).max(MIN_PACKET_GAP)
+        };
+        let takes_over = |it: &&PathEstimate| {
+            let packet_rate = it.capacity * self.goal.symbol_rate;
+            self.goal.is_steady
+                && it.window.last_chance == window
+                && !(it.congested || it.has_queued || it.is_overloaded)
+                && packet_rate * own_gap(it).as_secs_f64() >= AMPLE_PACKETS
+        };
+        // A path that its hops repair may send none.
+        let all_send = self.relied_on().all(|it| it.hop_timeout.is_none());
+        let Some(taker) = self.relied_on().find(takes_over).filter(|_| all_send) else {
+            return own_gap(path);
+        };
+        let share = |it: &PathEstimate| it.window.last_chance.as_secs_f64() / window.as_secs_f64();
+        if path.index == taker.index {
+            let givers = self.relied_on().filter(|it| share(it) <= FAR_LESS_TIME);
+            let worth = |it: &PathEstimate| share(it) / own_gap(it).as_secs_f64();
+            own_gap(path).scaled(worth(path) / givers.chain([path]).map(worth).sum::<f64>())
+        } else if path.is_active() && share(path) <= FAR_LESS_TIME {
+            // It sends none, but stays ready to.
+            window
+        } else {
+            own_gap(path)
+        }
+    }
 }

@@ -12,6 +12,8 @@ use crate::estimate::Feedback;
 const BURST: TimeDelta = TimeDelta::from_millis(4);
 /// That risks a short queue, so a path has this burst unless the longer one saves sends.
 pub const SHORT_BURST: TimeDelta = TimeDelta::from_millis(2);
+/// A thread that loses its core would leave the link idle. So a burst lasts for such an absence, up to this long.
+const LONGEST_ABSENCE: TimeDelta = TimeDelta::from_millis(8);
 /// A path that has used its burst goes on when this much of it is left.
 pub const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
 /// A frame with its repairs. A fast path needs no long burst for it, and a slow one cannot send half of it in one.
@@ -28,6 +30,8 @@ const TRIAL_FAILS_AFTER: i32 = 3;
 pub struct Burst {
     /// Its length while nothing speaks against that.
     wanted: TimeDelta,
+    /// See [`LONGEST_ABSENCE`].
+    absence: TimeDelta,
     /// See [`SHORT_QUEUE_AFTER`].
     evidence: i32,
     trial: Option<Trial>,
@@ -46,6 +50,7 @@ impl Burst {
     pub fn new(frame: TimeDelta, is_only_path: bool) -> Self {
         Self {
             wanted: if frame <= BURST * 2 { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST },
+            absence: TimeDelta::ZERO,
             evidence: 0,
             trial: is_only_path.then_some(Trial {
                 length: RESUME_AT,
@@ -57,8 +62,16 @@ impl Burst {
 
     #[inline]
     pub fn length(&self) -> TimeDelta {
-        let most = if self.evidence < SHORT_QUEUE_AFTER { self.wanted } else { SHORT_BURST };
+        let most = if self.evidence < SHORT_QUEUE_AFTER {
+            self.wanted.max(self.absence)
+        } else {
+            SHORT_BURST
+        };
         self.trial.map_or(most, |trial| trial.length.min(most))
+    }
+
+    pub fn expect_absence(&mut self, absence: TimeDelta) {
+        self.absence = absence.min(LONGEST_ABSENCE);
     }
 
     pub fn handle_feedback(&mut self, feedback: &Feedback, is_failing: bool) {

@@ -20,7 +20,7 @@
 
 use std::ops::Range;
 
-use hawser_wire::{LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
+use hawser_wire::{Footprint, LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
 
 use super::history::{History, LONG_FILTER};
 use super::level::{DRAIN_AFTER, Level};
@@ -166,8 +166,10 @@ pub struct Controller {
     clear_at: Time,
     /// The first congested interval after [`FAULT_MEMORY`] with none.
     congested_since: Time,
-    /// When the capacity was first lowered after [`FAULT_MEMORY`] without that, and when last.
-    lowered: Option<[Time; 2]>,
+    /// When the present spell of queues began, and when it last had one. Those that a relay has excused count too.
+    queued: Option<[Time; 2]>,
+    /// Until then a queue is taken for the relay's own.
+    excused_until: Time,
     /// The deepest queue since `clear_at`.
     deepest_queue: TimeDelta,
     level: Level,
@@ -201,7 +203,8 @@ impl Controller {
             congested_at: None,
             clear_at: now,
             congested_since: now,
-            lowered: None,
+            queued: None,
+            excused_until: now,
             deepest_queue: TimeDelta::ZERO,
             level: Level::default(),
             history: History::default(),
@@ -225,6 +228,12 @@ impl Controller {
     /// The repair limit, without what it allows beyond a rate that the path has carried.
     pub fn proven_repair_limit(&self) -> Rate {
         self.rates.repairs.min(Rate(self.repair_limit.proven().max(MIN_CAPACITY) as u64))
+    }
+
+    /// Call it when it has been noted whole. It leaves out what is seldom read.
+    #[inline]
+    pub fn trim_footprint(&self, footprint: &mut Footprint) {
+        self.history.trim_footprint(footprint);
     }
 
     /// Returns whether the base delay must be measured again.
@@ -278,6 +287,14 @@ impl Controller {
         self.queue = self.classify(threshold, loss);
 
         let standing = self.standing();
+        // A link that has needed no limit for a while is not full.
+        let memory = if self.capacity < self.ceiling { FAULT_MEMORY } else { FULL_DRAIN.start };
+        self.queued.take_if(|[_, last]| now - *last >= memory);
+        if self.queue == Queue::Congested {
+            self.queued = Some([self.queued.map_or(now, |[first, _]| first), now]);
+        }
+        // Repairs give way to a relay's queue too, but the relay itself decides whose sources do.
+        let is_excused = now < self.excused_until;
         match self.queue {
             Queue::Congested => {
                 self.note_congestion();
@@ -286,7 +303,7 @@ impl Controller {
                 if !self.is_application_limited() {
                     self.repair_limit.lower_to(self.present_rate());
                 }
-                if standing > of_slack(allowed.start) {
+                if standing > of_slack(allowed.start) && !is_excused {
                     self.lower_capacity();
                 }
             }
@@ -305,7 +322,11 @@ impl Controller {
         self.train_limit.update(&self.history, self.ceiling);
         self.short_queue.update(&self.history, self.ceiling);
         self.level = self.next_level(loss);
-        self.drain(interval.queue);
+        if is_excused {
+            (self.window_rate, self.drain_factor) = (self.capacity, 1.0);
+        } else {
+            self.drain(interval.queue);
+        }
     }
 
     pub fn set_ceiling(&mut self, ceiling: Rate) {
@@ -315,11 +336,23 @@ impl Controller {
         self.rates.repairs = self.rates.repairs.min(ceiling);
     }
 
-    /// The relay says that it has stalled or been overloaded, and has ended that itself. Its queue did not show the link's
+    /// Forgets all congestion, and may send at its ceiling at once.
+    pub fn start_at_ceiling(&mut self, now: Time) {
+        self.start_again(now);
+        self.rates.data = self.fit_to_queue(self.capacity);
+    }
+
+    /// The relay says that it has stalled or been overloaded, and ends that itself. Its queue does not show the link's
     /// capacity. It is believed only while the fault may be a passing one, so that it cannot keep a full link flooded.
     pub fn excuse_queue(&mut self, now: Time) {
-        if self.lowered.is_some_and(|[first, _]| now - first <= PASSING_FAULT) {
-            [self.capacity, self.measured] = [self.ceiling; 2];
+        if self.queued.is_none_or(|[first, _]| now - first <= PASSING_FAULT) {
+            self.excused_until = now + TICK * 2;
+            if self.queued.is_some() {
+                [self.capacity, self.measured] = [self.ceiling; 2];
+                if self.queue == Queue::Clear {
+                    self.repair_limit.forget_congestion();
+                }
+            }
         }
     }
 
@@ -399,9 +432,6 @@ impl Controller {
         let rates = (0..LONG_FILTER).map(|age| self.history.mean_rate(age..age + 2));
         let measured = rates.fold(MIN_CAPACITY, f64::max);
         if measured < self.capacity {
-            let now = self.updated_at;
-            let recent = self.lowered.filter(|&[_, last]| now - last < FAULT_MEMORY);
-            self.lowered = Some([recent.map_or(now, |[first, _]| first), now]);
             (self.capacity, self.measured) = (measured, measured);
         }
     }
@@ -594,6 +624,30 @@ mod tests {
             [is_limited(5, true), is_limited(5, false), is_limited(0, true)],
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn a_relays_queues_never_slow_the_sources_if_it_ends_each_itself() {
+        let ms = TimeDelta::from_millis;
+        let mut controller = Controller::new(Time::default(), Rate(40_000_000));
+        let (slack, rtt) = (ms(33), ms(50));
+        let conditions = Conditions { slack, whole_slack: slack, rtt, loss: 0.05, recoded: 0.0 };
+        for tick in 0..500 {
+            let (now, is_marked) = (Time::default() + TICK * tick, tick % 50 >= 40);
+            let queue = ms(20 + tick % 50) * u64::from(is_marked);
+            let interval = Interval {
+                queue,
+                peak_queue: queue,
+                delivery_rate: 1e7,
+                is_marked,
+                ..Interval::default()
+            };
+            if is_marked {
+                controller.excuse_queue(now);
+            }
+            _ = controller.handle_interval(now, interval, conditions);
+            assert_eq!(controller.rates().data, Rate(40_000_000), "at tick {tick}");
+        }
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Spacing {
     pub period: TimeDelta,
     /// The last chance of its newest symbol.
     pub until: Time,
+    /// Until when the stream's next frame may come, if each batch is to leave with one.
+    pub next_frame: Option<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -74,12 +76,14 @@ impl Filler {
     /// How many packets of filler must leave now. Call it when nothing else is due.
     #[inline]
     pub fn due(&mut self, now: Time, wanted: Option<Spacing>) -> u64 {
-        let Some(Spacing { gap, period, until }) = wanted.filter(|_| self.share > 0.0) else {
+        let Some(Spacing { gap, period, until, next_frame }) = wanted.filter(|_| self.share > 0.0)
+        else {
             (self.next_batch, self.others, self.owed) = Default::default();
             return 0;
         };
-        if self.next_batch.is_none_or(|at| at <= now) {
-            let next = (now + period).min(until.max(now + gap));
+        let next_frame = next_frame.filter(|&at| at > now);
+        if self.next_batch.is_none_or(|at| at <= now || next_frame.is_some_and(|next| next > at)) {
+            let next = next_frame.unwrap_or((now + period).min(until.max(now + gap)));
             // A timer that was late must not thin the packets out.
             let began = self.next_batch.replace(next).unwrap_or(now).max(now - period / 4);
             let packets = (next - began).as_secs_f64() * self.share / gap.as_secs_f64();
@@ -104,7 +108,8 @@ mod tests {
     fn filler_beside(share: f64, others: impl Fn(u64) -> u64) -> (u64, usize) {
         let (mut filler, millis) = (Filler { share, ..Filler::default() }, TimeDelta::from_millis);
         let at = |time| Time::default() + millis(1_000 + time);
-        let spacing = Spacing { gap: millis(1), period: millis(20), until: at(1_050) };
+        let spacing =
+            Spacing { gap: millis(1), period: millis(20), until: at(1_050), next_frame: None };
         let due = Vec::from_iter((0..1_100).map(|time| {
             filler.handle_sent(others(time));
             let count = filler.due(at(time), Some(spacing).filter(|_| time < 1_050));

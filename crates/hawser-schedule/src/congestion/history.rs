@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use hawser_wire::Footprint;
+
 use crate::estimate::{Interval, Recent};
 
 /// How many intervals are kept. The capacity is the highest of them all, so that a stall does not lower it.
@@ -32,6 +34,12 @@ impl History {
 
     pub fn start_again(&mut self) {
         self.fresh = 0;
+    }
+
+    /// Call it when it has been noted whole. It leaves out the intervals that are seldom read.
+    #[inline]
+    pub fn trim_footprint(&self, footprint: &mut Footprint) {
+        self.intervals.note_only_newest(MEDIUM_FILTER, footprint);
     }
 
     pub fn last(&self) -> Interval {

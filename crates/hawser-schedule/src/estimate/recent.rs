@@ -1,5 +1,7 @@
 //! The last few samples of a measurement.
 
+use hawser_wire::Footprint;
+
 #[derive(Debug)]
 pub struct Recent<T, const CAPACITY: usize = 8> {
     /// A ring. The newest is at `head`, and the older ones follow it.
@@ -31,6 +33,16 @@ impl<T: Copy, const CAPACITY: usize> Recent<T, CAPACITY> {
         let (count, (wrapped, first)) = (count.min(self.len), self.samples.split_at(self.head));
         let first = &first[..count.min(first.len())];
         first.iter().chain(&wrapped[..count - first.len()]).copied()
+    }
+
+    /// Call it when it has been noted whole. It leaves the newest `count`, and the place of the next.
+    #[inline]
+    pub fn note_only_newest(&self, count: usize, footprint: &mut Footprint) {
+        let next = self.head.checked_sub(1).unwrap_or(CAPACITY - 1);
+        let (wrapped, first) = self.samples.split_at(next);
+        footprint.leave_out(&self.samples);
+        footprint.add(&first[..first.len().min(count + 1)]);
+        footprint.add(&wrapped[..(count + 1).saturating_sub(first.len())]);
     }
 
     /// All of them, in any order.

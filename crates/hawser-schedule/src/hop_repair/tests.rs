@@ -21,7 +21,7 @@ impl Hop {
         let (zero, sent_at) = (TimeDelta::ZERO, at(micros));
         let window = EncodingWindow::new(TimeDelta::from_millis(30), zero, zero);
         self.0.note_packet(number as u16, sent_at, true);
-        let source = Source { stream: 0, number, size, sent_at, window };
+        let source = Source { stream: 0, number, size, sent_at, window, is_patient: true };
         self.0.note_source(source, TimeDelta::from_micros(250));
     }
 
@@ -61,6 +61,19 @@ fn a_symbol_that_a_receipt_names_is_not_repaired_and_an_overdue_one_only_once() 
     (1..=2).for_each(|number| hop.send(10_000 + 250 * u64::from(number), number, 1_200));
     hop.hear(16_250, 1, 2);
     assert_eq!(hop.repairs(16_250, 100_000), [(38_500, 2)]);
+}
+
+#[test]
+fn a_source_that_leaves_late_is_repaired_after_one_round_trip_unless_it_waits_and_expires() {
+    let repairs = |is_patient| {
+        let (mut hop, zero, sent_at) = (Hop::new(), TimeDelta::ZERO, at(10_000));
+        let window = EncodingWindow::new(TimeDelta::from_millis(30), zero, zero);
+        hop.0.note_packet(1, at(32_000), true);
+        let source = Source { stream: 0, number: 1, size: 1_200, sent_at, window, is_patient };
+        hop.0.note_source(source, TimeDelta::from_micros(250));
+        hop.repairs(32_000, 100_000)
+    };
+    assert_eq!([false, true].map(repairs), [vec![(38_300, 1)], vec![]]);
 }
 
 #[test]

@@ -32,6 +32,11 @@ impl Shape {
     /// A symbol in one of these makes a packet due at once.
     pub const AT_ONCE: Branches = 0b11;
 
+    /// The age at which the symbol of its first branch cannot wait.
+    pub fn due_age(self, window: &EncodingWindow) -> TimeDelta {
+        LAGS[self.0.trailing_zeros() as usize].ages(window).end
+    }
+
     /// The shapes that have any of these branches, in the order in which they are served.
     #[inline]
     pub fn with_any_of(mut branches: Branches) -> impl Iterator<Item = Self> {

@@ -85,7 +85,7 @@ impl SparseRepairs {
 
     /// When the next repair is due.
     pub fn due(&self, window: EncodingWindow) -> Option<Time> {
-        Some(self.interleaver.due(&self.labels, &window)).filter(|&due| due != NEVER)
+        Some(self.interleaver.due(Shape::ALL, &self.labels, &window)).filter(|&due| due != NEVER)
     }
 
     /// Drops the oldest symbols, as far as they were sent before `since`.

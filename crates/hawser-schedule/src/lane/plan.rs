@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use hawser_wire::TimeDelta;
 
+use super::NextFrame;
 use crate::PathState;
 use crate::allocate::{Allocation, MAX_RATIO, Share};
 use crate::congestion::Pacing;
@@ -11,6 +12,11 @@ use crate::interleaving::{Branches, EncodingWindow, REPEATS, Shape, fixed};
 
 /// The times for each byte are kept as those for this many.
 const PER_BYTES: u64 = 1 << 10;
+
+/// A repeat that rides keeps this share of its age at least. Nearer to its source, it would too often be lost with that.
+const LEAST_RIDE_AGE: f64 = 0.6;
+/// The same for the last repeat of all, where that decides how long a fade a message survives.
+const LEAST_LAST_AGE: f64 = 0.9;
 
 /// What one stream sends on one path, and not why. The control plane writes it at a tick or a change of state.
 /// Ratios are in parts of `ONE`.
@@ -40,6 +46,16 @@ pub struct Plan {
     pub(super) is_exempt: bool,
     pub(super) repeats: bool,
     pub packet_gap: Option<TimeDelta>,
+    /// Its last repeat and the one before, and how much longer than their lags they can wait for a [ride](super::cadence).
+    rides: [Ride; 2],
+    pub(super) ride_wait: TimeDelta,
+}
+
+/// The branch of a repeat, if that may ride, and the least and the greatest age at which it may.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ride {
+    branch: Branches,
+    ages: [TimeDelta; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,7 +86,21 @@ impl Plan {
         };
         let excess = allocation.ratio() + dense - MAX_RATIO;
         let send_time = pacing.time_for(PER_BYTES as usize);
+        let ride_wait = allocation.window.duration - Shape::SPARSE[0].due_age(&allocation.window);
+        let ride = |shape: Shape, is_sent: bool, least: f64| {
+            let age = shape.due_age(&allocation.window);
+            Ride {
+                branch: only_if(allocation.may_ride && is_sent, shape),
+                ages: [age.scaled(least), age + ride_wait],
+            }
+        };
+        let least = if allocation.has_last_chance { LEAST_LAST_AGE } else { LEAST_RIDE_AGE };
         Self {
+            rides: [
+                ride(Shape::SPARSE[0], true, least),
+                ride(Shape::SPARSE[3], sparse > 1.0, LEAST_RIDE_AGE),
+            ],
+            ride_wait,
             sources: allocation.sources.points(),
             copies: allocation.copies.points(),
             sparse: fixed(sparse - allocation.delegated.unwrap_or_default()),
@@ -89,6 +119,22 @@ impl Plan {
             repeats,
             packet_gap: allocation.packet_gap,
         }
+    }
+
+    /// The branches whose repeats may ride.
+    pub(super) fn may_ride(&self) -> Branches {
+        self.rides[0].branch | self.rides[1].branch
+    }
+
+    /// Those that have a frame to ride with, if all are like the next.
+    #[inline]
+    pub(super) fn riding_with(&self, NextFrame { interval, wait, .. }: NextFrame) -> Branches {
+        let has_frame = |&&Ride { branch, ages: [least, most] }: &&Ride| {
+            branch != 0
+                && interval > self.window.batching
+                && interval * ((most - wait).as_nanos() / interval.as_nanos()) >= least
+        };
+        self.rides.iter().filter(has_frame).fold(0, |all, it| all | it.branch)
     }
 
     #[inline]

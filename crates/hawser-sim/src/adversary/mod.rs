@@ -31,15 +31,18 @@ pub mod kind {
     pub const PART: u8 = 10;
     pub const HOP_RECEIPT: u8 = 11;
     pub const SKIPPED: u8 = 12;
+    pub const TRUNK_RECEIPT: u8 = 13;
 
     pub const EQUATIONS: &[u8] = &[REPAIR, RECODED];
     pub const DATA: &[u8] = &[SOURCE, REPAIR, RECODED];
     pub const CONTROL_AND_DATA: &[u8] = &[CONTROL, SOURCE, REPAIR, RECODED];
 
     /// The type of a datagram that is not empty. For one in a trunk it is the highest kind of its
-    /// records, and an Attach or a HopReceipt counts as a Status.
+    /// records, and an Attach or a receipt counts as a Status.
     pub fn of(datagram: &[u8]) -> u8 {
-        let counted = |kind: u8| if kind == HOP_RECEIPT { STATUS } else { kind.max(STATUS) };
+        let counted = |kind: u8| {
+            if matches!(kind, HOP_RECEIPT | TRUNK_RECEIPT) { STATUS } else { kind.max(STATUS) }
+        };
         let kinds = super::record::records(datagram).map(|record| counted(record.kind));
         kinds.max().unwrap_or(datagram[0] >> 4)
     }

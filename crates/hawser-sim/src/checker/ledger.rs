@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::availability::Availability;
+use super::listing::Listing;
 use super::on_time::{Counted, OnTime};
 use super::outage::{Outages, Resumption};
 use super::stall::{Stalls, TAKEOVER};
@@ -28,6 +29,7 @@ const CAPACITY: usize = 1 << 22;
 #[derive(Debug)]
 pub(super) struct Ledger {
     pub(super) verdict: Verdict,
+    pub(super) listing: Option<Listing>,
     pub(super) outages: Outages,
     /// The latest time at which the receiving application believed that the link was down.
     pub(super) link_down_until: Option<Nanos>,
@@ -94,6 +96,7 @@ impl Ledger {
     pub(super) fn new(scenario: &Scenario, stream: StreamRef) -> Self {
         Self {
             verdict: Verdict::default(),
+            listing: None,
             outages: Outages::new(millis(scenario.expect.resume_ms.unwrap_or(RESUME_MS))),
             link_down_until: None,
             unplaced: 0,
@@ -251,14 +254,15 @@ impl Ledger {
         if let Some(entry) = entry.filter(|entry| entry.fate == Fate::OnTime) {
             entry.fate = Fate::NeedlesslyLate;
         } else if let Some(counted) = self.on_time.remove(index) {
-            self.count_miss(counted);
+            self.count_miss(index, counted);
         } else {
             return;
         }
         self.verdict.needlessly_late += 1;
     }
 
-    fn count_miss(&mut self, counted: Counted) {
+    fn count_miss(&mut self, index: u64, counted: Counted) {
+        self.listing.iter_mut().for_each(|listing| listing.missed.insert(index));
         let slot = slot(&mut self.verdict.timeline, counted.slot);
         slot.missed += 1;
         slot.missed_left_out += u64::from(counted.is_left_out);
@@ -276,7 +280,7 @@ impl Ledger {
         Some((count - self.unplaced, index, sent))
     }
 
-    pub(super) fn finish(mut self, at: Nanos) -> Verdict {
+    pub(super) fn finish(mut self, at: Nanos) -> (Verdict, Option<Listing>) {
         self.pass_over(at, self.verdict.sent);
         while !self.entries.is_empty() {
             self.retire_first(at);
@@ -299,7 +303,7 @@ impl Ledger {
         let counted = self.verdict.sent - self.verdict.left_out;
         self.verdict.whole_streams = u64::from(counted > 0 && self.verdict.missed <= counted / 100);
         self.verdict.worst_stream = (self.verdict.missed_share(), self.stream);
-        self.verdict
+        (self.verdict, self.listing)
     }
 
     pub(super) fn add_offence(&mut self, at: Nanos, offence: Offence, times: u64, detail: String) {
@@ -381,8 +385,11 @@ impl Ledger {
             Fate::OnTime | Fate::NeedlesslyLate => self.stalls.delivered(at),
             _ => self.stalls.missed(at, len as usize, restored, &self.availability.paths),
         }
-        let is_left_out =
-            at < self.measured_from || self.outages.leaves_out(at..at + self.deadline);
+        let is_in_outage = self.outages.leaves_out(at..at + self.deadline);
+        if let Some(listing) = self.listing.as_mut().filter(|_| is_in_outage) {
+            listing.left_out.insert(self.first - 1);
+        }
+        let is_left_out = at < self.measured_from || is_in_outage;
         let counted = Counted { slot: (at / self.slot) as usize, is_left_out };
         let slot = slot(&mut self.verdict.timeline, counted.slot);
         slot.sent += 1;
@@ -390,7 +397,7 @@ impl Ledger {
         self.verdict.left_out += u64::from(is_left_out);
         match fate {
             Fate::OnTime | Fate::Outranked => self.on_time.push(self.first - 1, counted),
-            _ => self.count_miss(counted),
+            _ => self.count_miss(self.first - 1, counted),
         }
         self.outages.forget(at.saturating_sub(self.availability.memory()));
     }

@@ -5,18 +5,20 @@
 //! | `numbering` | that each epoch's numbers come once and in order, with the right bytes |
 //! | `ledger` | that each message has an outcome in time; it also counts the misses |
 //! | `stall` | for how long nothing was delivered although a path worked |
-//! | `rivals` | which host may have the stream |
+//! | `rivals`, `spare` | which host may have the stream |
 //!
 //! `outage` follows the faults on the stream's ends, and `availability` those on its paths. They
 //! say what is excused.
 
 mod availability;
 mod ledger;
+mod listing;
 mod numbering;
 mod on_time;
 mod outage;
 mod rivals;
 mod sending;
+mod spare;
 mod stall;
 mod verdict;
 
@@ -24,10 +26,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use self::ledger::Ledger;
+pub use self::listing::{Indices, Listing};
 use self::numbering::Numbering;
 pub use self::rivals::Peer;
 use self::rivals::Rivals;
 use self::sending::SentEpochs;
+use self::spare::Spare;
 pub use self::verdict::{Example, Offence, Slot, Verdict};
 use crate::histogram::slot;
 use crate::payload::Payloads;
@@ -73,6 +77,7 @@ pub struct Checker {
     payloads: Payloads,
     ledger: Ledger,
     rivals: Rivals,
+    spare: Option<Spare>,
     /// The live epoch of each receiving host.
     epochs: Vec<Option<Numbering>>,
     /// Each with the index of its number zero, if that was known.
@@ -93,12 +98,19 @@ impl Checker {
             payloads: Payloads::new(scenario, stream),
             ledger: Ledger::new(scenario, stream),
             rivals: Rivals::default(),
+            spare: None,
             epochs: Vec::new(),
             past_epochs: VecDeque::new(),
             sent_epochs: SentEpochs::default(),
             reported: Vec::new(),
             unreturned: 0,
         }
+    }
+
+    /// Makes it keep a [`Listing`]. Its memory then grows with the runs of misses.
+    pub fn listed(mut self) -> Self {
+        self.ledger.listing = Some(Listing::default());
+        self
     }
 
     /// The application is about to send `len` bytes. Returns the index to [fill](Payloads::fill)
@@ -184,6 +196,9 @@ impl Checker {
             _ => {}
         }
         self.rivals.incident(at, peer, change, &mut self.ledger);
+        if self.spare.is_some_and(|it| it.came_early) {
+            self.ledger.outages.doom_no_epoch();
+        }
     }
 
     /// Like [`got`](Self::got), where an end may have rival hosts. The driver must also show the
@@ -208,8 +223,11 @@ impl Checker {
             | Seen::Lost { epoch, .. }
             | Seen::Late { epoch, .. }
             | Seen::EpochEnded { epoch, .. } => {
-                match slot(&mut self.epochs, peer.host).take_if(|live| live.id == epoch) {
-                    Some(live) => self.epochs[peer.host] = self.got_in_epoch(at, live, seen),
+                let is_it = |it: &Option<Numbering>| it.as_ref().is_some_and(|it| it.id == epoch);
+                let host = self.spare.and_then(|_| self.epochs.iter().position(is_it));
+                let host = host.unwrap_or(peer.host);
+                match slot(&mut self.epochs, host).take_if(|live| live.id == epoch) {
+                    Some(live) => self.epochs[host] = self.got_in_epoch(at, live, seen),
                     None => self.ledger.add_offence(
                         at,
                         Offence::MixedEpochs,
@@ -284,15 +302,20 @@ impl Checker {
 
     /// Ends the check. What has not been accounted for by `at` is missing. The findings on an
     /// `also` stream are returned in [`Verdict::also`], so a driver merges all verdicts alike.
-    pub fn finish(mut self, at: Nanos) -> Verdict {
+    pub fn finish(self, at: Nanos) -> Verdict {
+        self.finish_with_listing(at).0
+    }
+
+    /// The same, with the listing if it was [kept](Self::listed).
+    pub fn finish_with_listing(mut self, at: Nanos) -> (Verdict, Option<Listing>) {
         for live in std::mem::take(&mut self.epochs).into_iter().flatten() {
             self.close(at, &live);
         }
-        let verdict = self.ledger.finish(at);
-        let Some(table) = self.also_table else { return verdict };
+        let (verdict, listing) = self.ledger.finish(at);
+        let Some(table) = self.also_table else { return (verdict, listing) };
         let mut whole = Verdict::default();
         *slot(&mut whole.also, table) = verdict;
-        whole
+        (whole, listing)
     }
 
     fn link_up(&mut self, at: Nanos) {

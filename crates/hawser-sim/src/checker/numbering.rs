@@ -27,6 +27,15 @@ pub(super) struct Numbering {
     pub(super) orphaned: bool,
     /// The sender has left it, perhaps for a rival receiver, which then settles the messages.
     pub(super) displaced: bool,
+    /// The ledger has already had all that it will get of this epoch.
+    is_closed: bool,
+}
+
+impl Numbering {
+    /// An epoch that has been closed, but whose receiver may still report in it.
+    pub(super) fn left_behind(self) -> Self {
+        Self { held: Vec::new(), displaced: true, is_closed: true, ..self }
+    }
 }
 
 /// An event that came before its epoch had a base.
@@ -39,6 +48,7 @@ enum Held {
 
 impl Checker {
     pub(super) fn new_epoch(&mut self, at: Nanos, host: usize, id: u64) {
+        self.follow_spare(at);
         if let Some(old) = slot(&mut self.epochs, host).take() {
             if !old.orphaned {
                 self.ledger.add_offence(at, Offence::FalseEpochEnd, 1, format!("{:016x}", old.id));
@@ -60,6 +70,9 @@ impl Checker {
     }
 
     pub(super) fn close(&mut self, at: Nanos, epoch: &Numbering) {
+        if epoch.is_closed {
+            return;
+        }
         remember(&mut self.past_epochs, (epoch.id, epoch.base));
         if epoch.base.is_none() {
             let outstanding = self.ledger.unsettled();

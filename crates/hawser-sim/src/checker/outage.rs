@@ -86,6 +86,11 @@ impl Outages {
         }
     }
 
+    /// Which epoch the last kill has ended is not known.
+    pub(super) fn doom_no_epoch(&mut self) {
+        self.open().into_iter().flat_map(|it| &mut it.kill).for_each(|kill| kill.epoch = None);
+    }
+
     /// An end was down for an instant. That excuses no message without a number.
     pub(super) fn interrupt(&mut self, at: Nanos) {
         if self.is_down == [false; 2] {

@@ -89,6 +89,7 @@ impl<'a> Provisioner<'a> {
             role: transport::role(end),
             rate: transport::rate(self.scenario, stream, path, end),
             expires: UNIX_START + TOKEN_LIFE_S,
+            drive: None,
         };
         Route::Relays { pool: pool.collect(), token: self.secrets[path].issue(claims) }
     }

@@ -46,8 +46,15 @@ impl Route {
     /// A datagram with these addresses, as a process reads it from the socket with this number.
     pub(super) fn received(self, socket: usize, arrived: Time, bytes: &[u8]) -> Received<'_> {
         let Self { from, congested, .. } = self;
-        let envelope =
-            Envelope { socket, from, to: None, arrived, congested, ecn_capable: !congested };
+        let envelope = Envelope {
+            socket,
+            from,
+            to: None,
+            arrived,
+            congested,
+            ecn_capable: !congested,
+            segment: 0,
+        };
         Received { envelope, bytes }
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use hawser_proto::{Outbox, Time};
-use hawser_worker::{Batch, Next, Turn};
+use hawser_worker::{Batch, Next, Turn, URGENT, is_urgent};
 
 use super::Now;
 use super::clock::Clock;
@@ -19,7 +19,7 @@ use crate::scenario::ThreadKeys;
 use crate::time::Nanos;
 
 /// The cost of a turn with nothing to do.
-const TURN_US: f64 = 2.0;
+pub const TURN_US: f64 = 2.0;
 
 pub(super) struct Processor {
     pub keys: ThreadKeys,
@@ -31,7 +31,8 @@ pub(super) struct Processor {
     pub turn: Turn,
     /// Something has come since this turn began.
     pub has_input: bool,
-    sockets: Vec<PathSocket>,
+    /// Each with its urgent one.
+    sockets: Vec<[PathSocket; 2]>,
     /// Oldest first.
     unsent: VecDeque<Outgoing>,
 }
@@ -69,7 +70,7 @@ impl Processor {
             ran: 0,
             turn: Turn::Begin,
             has_input: false,
-            sockets: (0..sockets).map(|_| PathSocket::default()).collect(),
+            sockets: (0..sockets).map(|_| Default::default()).collect(),
             unsent: VecDeque::new(),
         }
     }
@@ -99,7 +100,7 @@ impl Processor {
         waiting: Waiting,
         diagnostics: &mut Diagnostics,
     ) {
-        let socket = &mut self.sockets[socket];
+        let socket = &mut self.sockets[socket][usize::from(is_urgent(&waiting.datagram))];
         if socket.bytes >= self.keys.socket_kib << 10 {
             diagnostics.socket_overflows += 1;
             socket.dropped += 1;
@@ -116,12 +117,22 @@ impl Processor {
         self.has_input = was_interrupted;
         self.spend(TURN_US);
         if !was_interrupted {
-            (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0).for_each(note);
+            let keys = (0..self.sockets.len()).flat_map(|it| [it, it | URGENT]);
+            keys.filter(|&it| self.socket(it).bytes > 0).for_each(note);
         }
     }
 
+    /// Whether it is between two turns, and an urgent socket has datagrams.
+    pub fn has_urgent_input(&self) -> bool {
+        self.turn == Turn::Begin && self.sockets.iter().any(|[_, urgent]| urgent.bytes > 0)
+    }
+
+    fn socket(&mut self, key: usize) -> &mut PathSocket {
+        &mut self.sockets[key & !URGENT][usize::from(key & URGENT != 0)]
+    }
+
     pub fn read(&mut self, socket: usize) -> Read {
-        let PathSocket { waiting, bytes, dropped } = &mut self.sockets[socket];
+        let PathSocket { waiting, bytes, dropped } = self.socket(socket);
         let datagrams = Vec::from_iter(waiting.drain(..waiting.len().min(BATCH)));
         *bytes -= datagrams.iter().map(|it| it.1.datagram.len() + DATAGRAM_OVERHEAD).sum::<usize>();
         let read = Read { datagrams, dropped: std::mem::take(dropped), clock: self.clock };

@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use hawser_proto::{DropReason, Outbox, Relay, RelayConfig, Time};
+use hawser_proto::{DropReason, Outbox, Relay, RelayConfig, Time, TimeDelta};
 use hawser_worker::{Batch, Io, Next, RelayNode, Turn};
 
 use super::Now;
 use super::diagnostics::Diagnostics;
 use super::host::{Host, Waiting};
 use super::network::Route;
-use super::processor::Processor;
+use super::processor::{Processor, TURN_US};
 use super::timers::NEVER;
 use crate::adversary::{Liar, kind};
 use crate::scenario::{ClockKeys, ThreadKeys};
@@ -150,21 +150,36 @@ impl RelayThread {
         while let Some(due) = self.processor.poll_sent(now.at) {
             send(due.to, &due.datagram);
         }
-        if self.processor.next_step_at(self.next) <= now.at {
+        if self.next_step_at(relay) <= now.at {
             let (mut turn, paid) = (self.processor.turn, relay.work());
+            let is_early = self.processor.next_step_at(self.next) > now.at;
             self.processor.time = now;
-            self.next = turn.step(relay, self).unwrap_or(Next::AT_ONCE);
+            self.next = if is_early {
+                self.processor.spend(TURN_US);
+                relay.pass_urgent(self, self.next)
+            } else {
+                turn.step(relay, self).unwrap_or(Next::AT_ONCE)
+            };
             self.processor.turn = turn;
             self.processor
                 .spend((relay.work().0 - paid.0) as f64 * self.processor.keys.work_ns / 1e3);
         }
-        self.processor.next_step_at(self.next).min(self.processor.next_sent_at()).max(now.at)
+        self.next_step_at(relay).min(self.processor.next_sent_at()).max(now.at)
+    }
+
+    fn next_step_at(&self, relay: &RelayNode) -> Nanos {
+        let wakes = self.processor.has_urgent_input() && relay.may_pass_urgent();
+        self.processor.next_step_at(if wakes { Next::AT_ONCE } else { self.next })
     }
 }
 
 impl Io for RelayThread {
     fn now(&mut self) -> Time {
         self.processor.now()
+    }
+
+    fn run_time(&mut self) -> TimeDelta {
+        TimeDelta::from_nanos(self.processor.ran)
     }
 
     fn readable(&mut self, note: impl FnMut(usize)) {

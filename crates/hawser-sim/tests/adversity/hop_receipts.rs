@@ -2,7 +2,7 @@
 
 use hawser_proto::{Policy, Recode};
 use hawser_sim::adversary::record::records;
-use hawser_sim::scenario::{Action, Fault, Hop, HopKeys};
+use hawser_sim::scenario::{Action, Fault, Hop, HopKeys, ThreadKeys};
 
 use crate::rig::*;
 
@@ -145,4 +145,63 @@ fn a_slow_stream_has_probes_in_place_of_filler() {
         |is_relays, kind| seconds.iter().map(|it| it.records(is_relays, &[kind]).len()).sum();
     let (filler, probes): (usize, usize) = (count(false, kind::REPAIR), count(true, kind::RECODED));
     assert!(filler < 250 && (50..1_500).contains(&probes), "{filler} and {probes}");
+}
+
+#[test]
+fn a_path_that_has_long_been_cut_gets_no_receipts() {
+    let mut rig = with_the_fibre_cut(Setup::kestrel(1));
+    rig.cut_at_cranes(FIBRE, false);
+    rig.cut_at_cranes(FIVE_G, true);
+    rig.run(3 * SECOND);
+    let second = Second::on(&mut rig, FIVE_G);
+    assert!(second.datagrams.len() > 10);
+    assert_eq!(second.records(false, &[kind::HOP_RECEIPT]), [0_usize; 0]);
+}
+
+/// Four cranes send video to one thread, whose hops to the relays are wired.
+fn centre(seed: u64) -> Rig {
+    let mut setup = Setup::kestrel(seed).streams(4, 2_000).each_path(|it| {
+        std::mem::swap(&mut it.near, &mut it.far);
+        (it.far.shared, it.far.rate_mbit) = (Some(true), Some(10_000.0));
+    });
+    setup.scenario.receiver_thread = Some(ThreadKeys { connections: 4, ..ThreadKeys::default() });
+    let mut rig = setup.open();
+    rig.run(2 * SECOND);
+    rig
+}
+
+#[test]
+fn a_centres_relays_skip_what_the_fibre_has_brought_and_the_radios_are_still_measured() {
+    let mut rig = centre(1);
+    let seconds = [FIVE_G, MICROWAVE].map(|path| Second::on(&mut rig, path));
+    for (path, second) in [FIVE_G, MICROWAVE].into_iter().zip(seconds) {
+        let (sent, passed) = (second.senders_ratio(), second.air_ratio());
+        println!("path {path}: {passed} of {sent}");
+        assert!(sent > 2.0 && passed < 0.4 * sent, "{passed} of {sent}");
+        let send = &rig.connection(CONSOLE).stats().paths[path].send;
+        assert!((0.02..0.09).contains(&send.loss), "{}", send.loss);
+        let delay = send.delay.as_micros().abs_diff([0, 25_000, 40_000][path]);
+        assert!(delay < 4_000, "{:?}", send.delay);
+    }
+    let receipts = Second::on(&mut rig, FIBRE).records(false, &[kind::TRUNK_RECEIPT]).len();
+    assert!(receipts <= 11, "{receipts} receipts for the quickest path");
+}
+
+#[test]
+fn skipping_costs_nothing_at_a_cut_and_only_a_relay_that_still_skips_gets_receipts() {
+    for seed in 0..4 {
+        let mut rig = centre(seed);
+        let since = rig.now();
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(SECOND / 2);
+        let missed = rig.missed(since - 60 * MS..since + 100 * MS).0;
+        assert!(missed <= 2, "seed {seed}: {missed} missed");
+        for path in [FIVE_G, MICROWAVE] {
+            let second = Second::on(&mut rig, path);
+            let receipts = second.records(false, &[kind::TRUNK_RECEIPT]).len();
+            let skipped = second.records(true, &[kind::SKIPPED]).len();
+            println!("seed {seed}, path {path}: {receipts} receipts, {skipped} skipped");
+            assert!(receipts <= skipped / 4 + 30);
+        }
+    }
 }

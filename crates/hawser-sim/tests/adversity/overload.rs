@@ -300,24 +300,31 @@ fn dead_cranes_cost_a_live_one_no_message_on_a_thread_that_is_slower_still() {
 }
 
 /// A sender that misses the start of an overload may never see it, since its wait then stops growing.
+/// It judges in windows that are longer than the 25 ms, so the overload starts at ten places in those.
 #[test]
 fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {
-    let time_to_alarm = |for_ms: f64| {
+    let time_to_alarm = |for_ms: f64, phase: Nanos| {
         let mut rig = port(End::Sender, 24);
         rig.run(SECOND);
         rig.thread_keys(End::Sender).preempted =
             Some(Preempted { for_ms, every_ms: 100.0, interrupts: false });
         rig.run(100 * MS);
         rig.thread_keys(End::Sender).preempted = None;
-        rig.run(100 * MS);
+        rig.run(100 * MS + phase);
         let steps = (1..40).find(|_| {
             load(&mut rig, (End::Sender, 24), 2.95, 25 * MS);
             (0..rig.ends.len()).any(|host| rig.alarms(host).contains(&Alarm::Overloaded))
         });
         steps.expect("it is overloaded") * 25 * MS
     };
-    let (calm, stalled) = (time_to_alarm(1.0), time_to_alarm(80.0));
-    assert!(stalled <= calm + 25 * MS, "the alarm took {calm} ns, and {stalled} after a stall");
+    let [calm, stalled] = [1.0, 80.0].map(|for_ms| {
+        let times = Vec::from_iter((0..10).map(|place| time_to_alarm(for_ms, place * 10 * MS)));
+        [times.iter().sum::<Nanos>() / 10, times.into_iter().max().unwrap()]
+    });
+    assert!(
+        (0..2).all(|it| stalled[it] <= calm[it] + 25 * MS),
+        "the alarm's mean and worst are {calm:?} ns, and {stalled:?} after a stall"
+    );
 }
 
 /// Ten of 200 peers send ten messages a second, and the rest are idle. Their receiving thread is so many `times` slower

@@ -102,3 +102,86 @@ fn a_silent_stream_with_a_short_deadline_costs_the_video_nothing() {
     assert!(alone >= 0.999, "{alone} on time alone");
     assert!(beside >= 0.999, "{beside} on time");
 }
+
+/// The receiver takes so long to read that video waits in its socket for longer than the path leaves.
+#[test]
+fn commands_do_not_wait_behind_the_video_in_a_socket() {
+    let scenario: Scenario = "about = 'A test.'\nseed = 1\nseconds = 1.5\ndeadline_ms = 60
+        [[streams]]\ncount = 16\ntraffic = 'console'\npps = 2000\nbytes = 1200
+        also = [{ name = 'commands', priority = 'high', traffic = 'steady', pps = 100, bytes = 64 }]
+        [[paths]]\nname = 'radio'\nrate_mbit = 45\nnear = { delay_ms = 5 }\nfar = { delay_ms = 20 }
+        [receiver_thread]\nconnections = 16\nread_us = 15\npacket_us = 15\nsend_us = 8\nmessage_us = 8"
+        .parse()
+        .unwrap();
+    hawser_testkit::seeds::on_seeds([1], |run| {
+        let outcome = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() });
+        assert!(outcome.report.breaches == 0 && outcome.report.on_time < 0.8, "{outcome}");
+        run.share("commands", outcome.report.also["commands"].on_time, 0.999);
+    });
+}
+
+/// One connection with these paths and threads. `streams` follows the count in their table.
+fn small_scenario(streams: &str, rest: &str) -> Scenario {
+    let text = format!(
+        "about = 'A test.'\nseed = 1\nseconds = 6\ndeadline_ms = 60
+        [[streams]]\ncount = 1\n{streams}\n{rest}"
+    );
+    text.parse().unwrap_or_else(|error| panic!("{error}"))
+}
+
+const COMMANDS: &str = "{ name = 'commands', direction = 'back', priority = 'high', traffic = 'steady', pps = 100, bytes = 64 }";
+
+#[test]
+fn a_steady_streams_repeats_and_filler_need_no_wake_ups() {
+    let path = |name, delay| {
+        format!(
+            "[[paths]]\nname = '{name}'\nrate_mbit = 40\nfar = {{ delay_ms = 2 }}
+            near = {{ delay_ms = {delay}, loss = 0.05, burst_packets = 20, burst_shape = 'fixed' }}\n"
+        )
+    };
+    let paths = [path("fibre", 4), path("5g", 22), path("microwave", 40)].concat();
+    let scenario = small_scenario(
+        &format!("traffic = 'steady'\npps = 1\nbytes = 64\nalso = [{COMMANDS}]"),
+        &format!(
+            "{paths}[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 0.5\n[expect]\non_time = 0.0"
+        ),
+    );
+    hawser_testkit::seeds::on_seeds([1], |run| {
+        let outcome = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() });
+        let (sent, diagnostics) =
+            (outcome.report.also["commands"].sent as f64, &outcome.diagnostics);
+        let packets: u64 = diagnostics.paths.iter().map(|it| it.sources + it.repairs).sum();
+        run.at_least("packets for each command", packets as f64 / sent, 10.0);
+        run.at_most("wake-ups for each command", diagnostics.receiver_wakeups as f64 / sent, 1.0);
+    });
+}
+
+/// With this deadline the relay's turns are under 1 ms apart.
+#[test]
+fn commands_do_not_wake_a_relay_between_short_turns() {
+    let scenario = small_scenario(
+        &format!("traffic = 'steady'\npps = 2000\nbytes = 1200\nalso = [{COMMANDS}]"),
+        "[[paths]]\nname = 'fibre'\nrate_mbit = 45\nnear = { delay_ms = 6 }\nfar = { delay_ms = 2 }\n[relay_thread]",
+    );
+    hawser_testkit::seeds::on_seeds([1], |run| {
+        let scenario = Scenario { seed: run.seed, deadline_ms: 28.0, ..scenario.clone() };
+        let report = hawser_sim::run(&scenario).report;
+        let commands = &report.also["commands"];
+        run.at_least("most commands wait", commands.p50_ms, 8.2);
+        run.at_most("but for one turn at most", commands.p99_ms, 9.3);
+    });
+}
+
+/// The relay's turns are 2 ms apart.
+#[test]
+fn commands_do_not_gather_with_the_video_at_a_relay() {
+    let scenario = small_scenario(
+        &format!("traffic = 'steady'\npps = 2000\nbytes = 1200\nalso = [{COMMANDS}]"),
+        "[[paths]]\nname = 'fibre'\nrate_mbit = 45\nnear = { delay_ms = 6 }\nfar = { delay_ms = 2 }\n[relay_thread]",
+    );
+    hawser_testkit::seeds::on_seeds([1], |run| {
+        let report = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() }).report;
+        run.at_least("video", report.p99_ms, 10.0);
+        run.at_most("commands", report.also["commands"].p99_ms, 8.5);
+    });
+}

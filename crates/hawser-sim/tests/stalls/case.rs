@@ -214,6 +214,13 @@ impl Played<'_> {
         self.run.at_most("alarms", alarms(&self.outcome), 0.0)
     }
 
+    /// A receiver's pause shows in the senders' alarm.
+    pub fn no_pause(&mut self) -> &mut Figure {
+        let (alarms, paused) = (&self.outcome.diagnostics.alarms, self.outcome.diagnostics.paused);
+        let asked = alarms.keys().filter(|it| it.starts_with("the peer is overloaded")).count();
+        self.run.at_most("pauses", paused as f64 + asked as f64, 0.0)
+    }
+
     /// For a thread that is only just full.
     pub fn alarm_or_all_on_time(&mut self) {
         if self.outcome.report.on_time < 0.999 {

@@ -17,6 +17,8 @@ use hawser_testkit::seeds::on_seeds;
 
 use self::case::{COMMANDS, Case, alarms, receiver, receiver_of_slow_streams, sender, table};
 
+const CUT: &str = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 0.1";
+
 /// The one test of how much a thread carries. The others would pass on a slower protocol too.
 #[test]
 fn no_thread_needs_a_faster_core_than_the_models() {
@@ -52,6 +54,9 @@ table! {
         receiver(0.0).and(streams(6, 2_000, 64)).stopped(500), 1.8..2.3 => no_alarm(), on_time(0.999);
     a_stop_of_1600_ms_that_interrupts_the_poll_raises_no_alarm:
         receiver(0.0).and(streams(10, 2_000, 64)).stopped(1600), 2.9..3.4 => no_alarm(), on_time(0.999);
+    /// As on a busy hypervisor, with the little slack that a cut leaves.
+    a_receiver_with_room_pauses_nothing_in_a_cut_if_stalls_take_a_third_of_its_time:
+        receiver(0.3).commands().stalls(35, 100).trouble(CUT), 0.5..2.0 => no_pause();
     a_stall_in_each_second_raises_no_alarm:
         receiver(0.75).stalls(80, 1000), 0.8..4.8 => no_alarm();
     a_stall_in_each_second_raises_no_alarm_beside_commands:
@@ -96,7 +101,7 @@ table! {
         receiver(1.9).commands(), 0.0..2.0 => commands(0.999_15);
     /// Merely to read all the datagrams takes more than its core.
     a_receiver_keeps_the_commands_from_the_start_of_a_fourfold_overload:
-        receiver(3.85).commands(), 0.0..0.8 => commands(0.999) unless "O9";
+        receiver(3.85).commands(), 0.0..0.8 => commands(0.999);
     an_overloaded_receiver_keeps_slow_streams_of_normal_priority:
         receiver(1.7).and(COMMANDS), 1.5..2.5 => alarm(), commands(0.999);
     an_overloaded_receiver_keeps_slow_streams_that_go_the_other_way:
@@ -121,6 +126,11 @@ table! {
     reports_that_wait_at_a_busy_sender_make_no_message_be_named_as_late:
         sender(0.8).stalls(4, 17).trouble("[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 2"), 0.0..5.0
         => not_named_late(0.999_98) unless "N20";
+    a_sender_with_room_pauses_nothing_in_a_cut_if_stalls_take_a_third_of_its_time:
+        sender(0.3).commands().stalls(35, 100).trouble(CUT), 0.5..2.0 => no_pause();
+    /// The stream nearly fills the fibre, which must not stand idle while the thread waits.
+    a_sender_that_often_waits_for_its_core_keeps_its_links_busy:
+        sender(0.0).and(streams(1, 3_800, 1_200)).stalls(8, 11), 1.0..2.0 => on_time(0.999);
     a_senders_short_stalls_cost_no_message:
         sender(0.75).stalls(10, 40), 0.8..4.8 => on_time(0.999);
     /// In these two the stall comes in the middle of a turn, and the next turns leave streams waiting.
@@ -216,16 +226,16 @@ table! {
         => alarm(), reports_in_time(), worst_stream_in_each_run(0.999), commands(0.999);
 }
 
-/// Each try fills the thread for a quarter of a second.
+/// Each try would fill the thread for a quarter of a second, which is a twentieth of the run.
 #[test]
-fn a_stream_that_never_fits_is_tried_ever_more_seldom() {
+fn a_stream_that_never_fits_stays_paused_and_costs_its_neighbours_nothing() {
     runaway(1, 60_000, 1_200).play(0.3..5.0, |played| {
         let sent = 1.0 - played.outcome.diagnostics.shed as f64 / 300_000.0;
-        played.run.at_most("the share that is put on a path", sent, 0.28);
-        played.run.at_least("the same, to show that it is tried", sent, 0.12).open_bug("L3");
-        played.worst_stream(0.999).open_bug("L3");
+        played.run.at_most("the share that is put on a path", sent, 0.08);
+        played.alarm();
+        played.worst_stream(0.999);
         let worst = played.outcome.report.worst_stream_on_time;
-        assert!(sent >= 0.04 && worst >= 0.98, "{sent} is sent, and a neighbour has {worst}");
+        assert!(worst >= 0.98, "a neighbour has {worst}");
     });
 }
 

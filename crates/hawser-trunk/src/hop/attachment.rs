@@ -112,7 +112,7 @@ impl Attachment {
                 }
                 Attached::SameProcess
             }
-            Some(old) if old.outranks(now, &report) => {
+            Some(old) if old.outranks(now, claims, &report) => {
                 if old.contested_at <= old.heard {
                     old.contested_at = now;
                 }
@@ -177,7 +177,9 @@ impl Attachment {
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        self.appender(head, server, outbox).map_or(0, |it| it.send(write))
+        // A closure would not be inlined, and the head would pass through memory.
+        let Some(appender) = self.appender(head, server, outbox) else { return 0 };
+        appender.send(write)
     }
 
     /// For records like `head`, unless its trunk is gone.
@@ -254,16 +256,22 @@ impl Attachment {
 
     /// Whether this client keeps the attachment against a rival process. This is the responder's rule for
     /// a second initiator. Without it, a rival that the responder refuses could still take the first
-    /// initiator's paths.
-    fn outranks(&self, now: Time, rival: &HopReport) -> bool {
+    /// initiator's paths. But first comes what no client can choose: the [`precedence`] of its token.
+    fn outranks(&self, now: Time, claims: TokenClaims, rival: &HopReport) -> bool {
         // An idle client is woken by the rival's first attempt, and its silence counts from then.
         let expected = self.heard + self.idle_allowance();
         let silent_from =
             if self.contested_at > self.heard { self.contested_at.min(expected) } else { expected };
-        let is_lower = rival.generation < self.report.generation;
+        let (own, rivals) = (precedence(self.claims), precedence(claims));
+        let is_lower = (rivals, rival.generation) < (own, self.report.generation);
         now - silent_from < if is_lower { LOWER_TAKEOVER_AFTER } else { TAKEOVER_AFTER }
-            && rival.rank() <= self.report.rank()
+            && (rivals, rival.rank()) <= (own, self.report.rank())
     }
+}
+
+/// A former driver must not keep out the next, nor any drive a connection that has been given the same id.
+fn precedence(claims: TokenClaims) -> u64 {
+    claims.drive.map_or(u64::MAX, |_| claims.desk().map_or(0, |it| it.issued_ms))
 }
 
 #[cfg(test)]

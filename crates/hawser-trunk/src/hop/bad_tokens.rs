@@ -63,7 +63,7 @@ mod tests {
 
     fn claims(id: u32) -> TokenClaims {
         let (connection, role, console) = (ConnectionId(id), Role::Initiator, Console::FIRST);
-        TokenClaims { connection, role, console, rate: Rate(1), expires: 1 }
+        TokenClaims { connection, role, console, rate: Rate(1), expires: 1, drive: None }
     }
 
     fn at(seconds: u64) -> Time {

@@ -17,6 +17,7 @@ use crate::Obstacle;
 /// Silence after which the client counts as gone: four hop reports.
 const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
 const STATUS: RelayStatus = RelayStatus {
+    heartbeats: false,
     receipts: None,
     onward_timeout_ms: None,
     peer_present: true,

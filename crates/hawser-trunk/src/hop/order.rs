@@ -35,6 +35,11 @@ pub fn sort(group: Group, relays: &mut [RelayAddress]) {
     }
 }
 
+/// What stands for a relay in a [`Failover`](hawser_wire::format::control::Failover).
+pub fn short_name(name: &str) -> u32 {
+    (name_hash(name) >> 32) as u32
+}
+
 fn name_hash(name: &str) -> u64 {
     let hash = blake3::hash(name.as_bytes());
     u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))

@@ -78,12 +78,14 @@ pub enum Intent {
     Full = 5,
     /// It stands by, but has lately stalled. So it is no better than a controller that misses its deadlines.
     Stalling = 6,
+    /// It stands by, but has lately called in vain. So it is no better than a controller that does not hear, either.
+    Unanswered = 8,
 }
 
 impl Intent {
     /// Whether it would get the crane from a controller that is silent.
     pub fn takes_over(self) -> bool {
-        matches!(self, Self::StandBy | Self::Stalling)
+        matches!(self, Self::StandBy | Self::Stalling | Self::Unanswered)
     }
 }
 
@@ -243,6 +245,7 @@ impl<'a> Initiation<'a> {
             4 => Intent::TakeWaiting,
             5 => Intent::Full,
             6 => Intent::Stalling,
+            8 => Intent::Unanswered,
             _ => Intent::Watch,
         };
         let request = Request { intent, term: Term(reader.u32()?) };

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The protocol version. Every Initial carries it.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 /// The types of a hop report's fields.
 const RECODING_REQUEST: u8 = 1;
@@ -176,6 +176,8 @@ pub struct HopReport {
     pub hears_peer: bool,
     /// The initiator wants to migrate to this relay, and asks it to reserve capacity.
     pub migrating: bool,
+    /// The relay is to send a heartbeat whenever this trunk is otherwise silent.
+    pub wants_heartbeat: bool,
     pub rate: Rate,
     pub mtu: u16,
     /// How long a packet from this end may wait at the relay and still be useful.
@@ -240,6 +242,15 @@ impl StreamBytes {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        for (first, mut word) in (0..=u8::MAX).step_by(64).zip(self.0) {
+            while word != 0 {
+                out.push(first + word.trailing_zeros() as u8);
+                word &= word - 1;
+            }
+        }
+    }
 }
 
 impl FromIterator<u8> for StreamBytes {
@@ -287,6 +298,7 @@ impl HopReport {
             generation,
             hears_peer,
             migrating: false,
+            wants_heartbeat: false,
             rate,
             mtu,
             horizon: LINK_DOWN_AFTER,
@@ -318,7 +330,12 @@ impl HopReport {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.generation.to_be_bytes());
-        out.push(flags([self.hears_peer, self.migrating, self.controller.is_none()]));
+        out.push(flags([
+            self.hears_peer,
+            self.migrating,
+            self.controller.is_none(),
+            self.wants_heartbeat,
+        ]));
         out.extend(self.rate.0.to_be_bytes());
         out.extend(self.mtu.to_be_bytes());
         out.extend(duration_bytes(self.horizon));
@@ -337,8 +354,7 @@ impl HopReport {
             write_field(CONTROLLER, out, |out| out.push(controller.number()));
         }
         if !self.urgent.is_empty() {
-            let streams = (0..=u8::MAX).filter(|&stream| self.urgent.contains(stream));
-            write_field(URGENT_STREAMS, out, |out| out.extend(streams));
+            write_field(URGENT_STREAMS, out, |out| self.urgent.write(out));
         }
         if self.changes > 0 {
             write_field(CHANGES, out, |out| write_varint(self.changes, out));
@@ -355,11 +371,13 @@ impl HopReport {
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let (generation, [hears_peer, migrating, no_controller]) = (reader.u32()?, reader.flags()?);
+        let (generation, [hears_peer, migrating, no_controller, wants_heartbeat]) =
+            (reader.u32()?, reader.flags()?);
         let mut report = Self {
             generation,
             hears_peer,
             migrating,
+            wants_heartbeat,
             rate: Rate(reader.u64()?),
             mtu: reader.u16()?,
             horizon: reader.duration()?,
@@ -428,7 +446,7 @@ pub struct RelayStatus {
     pub repairs: bool,
     /// The relay is refusing and not carrying, but still forwards control packets and the urgent streams.
     pub only_urgent: bool,
-    /// The latest losses came from the relay's overload. They will not go on while it carries the connection.
+    /// The latest losses and delays came from the relay's overload. They will not go on while it carries the connection.
     pub dropped: bool,
     /// The server has had too many wrong tags in this trunk, and asks for a new one.
     pub renew: bool,
@@ -441,6 +459,8 @@ pub struct RelayStatus {
     /// How long the relay takes to learn what its next hop has lost of this end's packets, in milliseconds. It is zero
     /// if that hop is clean, and `None` if it is lossy and has no receipts, or if this end has not asked.
     pub onward_timeout_ms: Option<u8>,
+    /// The relay sends heartbeats in this trunk, as this end has asked.
+    pub heartbeats: bool,
 }
 
 impl RelayStatus {
@@ -464,6 +484,7 @@ impl RelayStatus {
             rush,
             receipts,
             onward_timeout_ms,
+            heartbeats,
         } = *self;
         out.push(flags([
             peer_present,
@@ -475,7 +496,8 @@ impl RelayStatus {
             only_urgent,
             dropped,
         ]));
-        let more = flags([renew, rush, onward_timeout_ms.is_some(), receipts.is_some()]);
+        let more =
+            flags([renew, rush, onward_timeout_ms.is_some(), receipts.is_some(), heartbeats]);
         out.extend((more != 0 || onward_mtu.is_some()).then_some(more));
         out.extend(onward_timeout_ms);
         if let Some(request) = receipts {
@@ -487,7 +509,8 @@ impl RelayStatus {
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped] =
             reader.flags()?;
-        let [renew, rush, has_timeout, has_request] = reader.flags().unwrap_or_default();
+        let [renew, rush, has_timeout, has_request, heartbeats] =
+            reader.flags().unwrap_or_default();
         let onward_timeout_ms = has_timeout.then(|| reader.u8()).transpose()?;
         let request = has_request.then(|| reader.with_length()).transpose()?;
         Ok(Self {
@@ -504,6 +527,7 @@ impl RelayStatus {
             rush,
             receipts: request.map(|streams| streams.rest().iter().copied().collect()),
             onward_timeout_ms,
+            heartbeats,
         })
     }
 }

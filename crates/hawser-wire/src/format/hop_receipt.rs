@@ -1,8 +1,8 @@
-//! Feedback on one hop: the HopReceipt and Skipped records, and the request for receipts.
+//! Feedback on one hop: the HopReceipt record, and the request for receipts.
 //!
 //! ```text
-//! HopReceipt  session:2  packet number:2  held:2  ( stream:1  first:4  length:1  bitmap )...
-//! Skipped     ( kind:1  length:1  a source or a repair, cut after the first byte of its payload )...
+//! HopReceipt    session:2  packet number:2  held:2  ( stream:1  first:4  length:1  bitmap )...
+//! TrunkReceipt  ( member:1  session:2  stream:1  first:4 )...
 //! ```
 //!
 //! A hop receipt goes from the far side of a hop to whoever sends into it, and no further.
@@ -11,10 +11,10 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
+use super::Reader;
 use super::hop::MAX_RECODED_STREAMS;
-use super::packet::{DataPacket, SessionTag};
-use super::{Kind, Reader};
-use crate::{DropReason, TimeDelta};
+use super::packet::SessionTag;
+use crate::{DropReason, Group, TimeDelta};
 
 /// The longest bitmap.
 const BITMAP_BYTES: usize = 64;
@@ -121,6 +121,36 @@ impl KnownSymbols {
     }
 }
 
+/// One entry of a TrunkReceipt: how far a stream has come at its receiver, over all paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Its connection's number in the group.
+    pub member: u8,
+    pub session: SessionTag,
+    pub stream: u8,
+    /// All symbols before this one are known, or no longer wanted.
+    pub first: u32,
+}
+
+impl Progress {
+    pub const LEN: usize = 8;
+
+    pub fn bytes(self) -> [u8; Self::LEN] {
+        let ([a, b], [c, d, e, f]) = (self.session.0, self.first.to_be_bytes());
+        [self.member, a, b, self.stream, c, d, e, f]
+    }
+
+    /// The entries of a TrunkReceipt.
+    pub fn all_in(body: &[u8]) -> impl Iterator<Item = Self> {
+        body.as_chunks().0.iter().map(|&[member, a, b, stream, c, d, e, f]| Self {
+            member: member % Group::SIZE as u8,
+            session: SessionTag([a, b]),
+            stream,
+            first: u32::from_be_bytes([c, d, e, f]),
+        })
+    }
+}
+
 /// Asks the far side of a hop for receipts. If it names no stream, one with each Status is enough.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReceiptRequest([Option<u8>; MAX_RECODED_STREAMS]);
@@ -140,32 +170,6 @@ impl FromIterator<u8> for ReceiptRequest {
     fn from_iter<I: IntoIterator<Item = u8>>(streams: I) -> Self {
         let mut streams = streams.into_iter().fuse();
         Self(std::array::from_fn(|_| streams.next()))
-    }
-}
-
-/// A source or a repair that a relay has left out, because the receiver has all its symbols. The receiver makes the
-/// payload again and checks the sender's tag. So the path's loss is still measured, and no relay can hide it.
-pub struct SkippedPacket<'a> {
-    pub kind: Kind,
-    /// Its content ends with the first byte of the payload.
-    pub packet: DataPacket<'a>,
-}
-
-impl<'a> SkippedPacket<'a> {
-    /// The longest content that is kept.
-    pub const MAX_CONTENT: usize = 64;
-
-    pub fn write(&self, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.extend([self.kind as u8, 0]);
-        self.packet.write_with(out, |out| out.extend(self.packet.content));
-        out[start + 1] = (out.len() - start - 2) as u8;
-    }
-
-    pub fn read(reader: &mut Reader<'a>) -> Result<Self, DropReason> {
-        let (kind, len) = (Kind::from_number(reader.u8()?), reader.u8()?);
-        let kind = kind.filter(|kind| kind.is_data()).ok_or(DropReason::Malformed)?;
-        Ok(Self { kind, packet: DataPacket::parse(reader.take(len.into())?)? })
     }
 }
 

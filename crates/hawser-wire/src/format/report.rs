@@ -18,7 +18,7 @@ const FIRST_PATH_SHIFT: u8 = 5;
 
 /// A report covers every path, because any path may be cut in one direction. One that is too long for a
 /// packet is sent in parts.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Report {
     /// The least that the writer's clock can be ahead of the reader's, in nanoseconds, if it has a
     /// clock sample. It judges deadlines by this, unless it suspects a pause.
@@ -69,16 +69,17 @@ impl Report {
         self.paths.iter().for_each(|path| write_with_length(out, |out| path.write(now, out)));
     }
 
-    pub fn parse(written: Time, mut reader: Reader<'_>) -> Result<Self, DropReason> {
+    /// Reads into an empty one, since it is too large to be moved about.
+    pub(super) fn read(&mut self, written: Time, mut reader: Reader<'_>) -> Result<(), DropReason> {
         let head = reader.u8()?;
-        let (has_offset, first_path) = (head & 1 != 0, usize::from(head >> FIRST_PATH_SHIFT));
-        let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
-        let mut paths = ArrayVec::new();
+        self.first_path = usize::from(head >> FIRST_PATH_SHIFT);
+        self.clock_offset =
+            (head & 1 != 0).then(|| reader.u64().map(u64::cast_signed)).transpose()?;
         while !reader.is_empty() {
             let path = PathReport::read(&mut reader.with_length()?, written)?;
-            paths.try_push(path).map_err(|_| DropReason::Malformed)?;
+            self.paths.try_push(path).map_err(|_| DropReason::Malformed)?;
         }
-        Ok(Self { clock_offset, first_path, paths })
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@ use super::control::{Control, Echo, HandoverFrames, HighWaterMark, NameHash, Str
 use super::handshake::{Initiation, Intent, Offer, Release, ReleaseId, Term};
 use super::hop::{HopReport, RelayStatus};
 use super::packet::{DataPacket, RecodedPacket, StreamNumber};
-use super::record::{Answer, Question, Request, Verb};
+use super::record::{Answer, DriveTerms, Question, Request, Verb};
 use super::report::{Arrival, MAX_ARRIVALS, PathReport, Report};
 use super::trunk::TrunkDatagram;
 use super::*;
@@ -21,6 +21,7 @@ const MARK: u8 = 8;
 fn bare_control() -> Control {
     let (echo, wall, report) = (None, None, None);
     Control {
+        failover: None,
         at: NOW,
         busy: true,
         load: Default::default(),
@@ -28,6 +29,7 @@ fn bare_control() -> Control {
         report_every: TICK,
         rush: false,
         rests: true,
+        overflows: true,
         echo,
         wall,
         report,
@@ -57,6 +59,8 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             term: Some(Term(u32::MAX)),
             release: Some(Release { id: ReleaseId(7), term: Term(6), age: TICK }),
             unsaved: true,
+            keeps_driver: true,
+            is_driven: true,
             take: Some(3),
             proof: None,
             yields: None,
@@ -86,21 +90,33 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         StreamFrame::Finishing { number },
         StreamFrame::Question(Box::new(Question {
             number: 300,
-            keeps_driver: true,
-            requests: [Verb::Control, Verb::End]
+            terms: Some(DriveTerms {
+                key: crate::PublicKey([3; 32]),
+                version: 5,
+                distance: TICK,
+                until: Time::default() + TICK,
+            }),
+            requests: [Verb::Offer, Verb::End]
                 .map(|verb| Request { verb, desk: 12, grant: u64::MAX, age: TICK })
                 .into_iter()
                 .collect(),
         })),
-        StreamFrame::Answer(Answer {
+        StreamFrame::Answer(Box::new(Answer {
             number: 300,
             run: 9,
             listed: 1,
             driver: Some((12, 7)),
+            direct: Some(5),
             age: Some(TICK),
-        }),
+            changes: 2,
+            key: Some(crate::PublicKey([4; 32])),
+        })),
         StreamFrame::Onward { number, time: TICK },
-        StreamFrame::Unseen { number },
+        StreamFrame::Count {
+            number,
+            counted: crate::Counted::Elsewhere(crate::Count { run: 9, before: 300 }),
+        },
+        StreamFrame::Unseen { number, count: 300 },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,
@@ -188,8 +204,8 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the twenty frames.
-    assert_eq!(readable.len(), 21);
+    // The fixed fields alone, and then one more for each of the 23 frames.
+    assert_eq!(readable.len(), 24);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 
@@ -293,7 +309,7 @@ fn an_unknown_intent_only_asks_who_is_in_control() {
 
 #[test]
 fn a_relay_statuss_unknown_bytes_are_ignored() {
-    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xf0, 0xff]));
+    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xe0, 0xff]));
     assert_eq!(status, Ok(RelayStatus { carrying: true, ..RelayStatus::default() }));
 }
 
@@ -306,7 +322,7 @@ fn parse_records(bytes: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, DropReason> {
 
 #[test]
 fn an_unknown_record_and_the_unknown_bits_of_a_record_are_skipped() {
-    for unknown in [2, 10, 13, 14, 15] {
+    for unknown in [2, 10, 14, 15] {
         let bytes = [[unknown << 4, 0, 0, 5], [0x30, 0, 0, 1], [1, 0x6c, 0, 0], [1, 7, 0, 0]];
         assert_eq!(parse_records(&bytes.concat()), Ok(vec![(Kind::Control, vec![7])]));
     }

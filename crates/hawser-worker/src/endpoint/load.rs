@@ -33,6 +33,9 @@ pub(super) struct Meter {
     pub bytes: usize,
     /// The bytes a second of the last window.
     pub byte_rate: f64,
+    /// What this window has sent, and the last one's bytes a second in both directions.
+    pub sent_bytes: usize,
+    pub traffic: f64,
     is_crowded: bool,
 }
 
@@ -45,16 +48,17 @@ impl Meter {
 
     /// In each of the window's `steps`, one of the `connections` took in a packet or was served.
     pub fn end_window(&mut self, now: Time, steps: u64, connections: usize) {
-        let byte_rate = self.bytes as f64 / (now - self.began).as_secs_f64();
+        let [byte_rate, traffic] = [self.bytes, self.bytes + self.sent_bytes]
+            .map(|bytes| bytes as f64 / (now - self.began).as_secs_f64());
         let is_crowded = self.worked * connections as u64 >= CROWDED_ROUND * steps;
-        *self = Self { began: now, byte_rate, is_crowded, ..Self::default() };
+        *self = Self { began: now, byte_rate, traffic, is_crowded, ..Self::default() };
     }
 }
 
 impl Endpoint {
     /// Call it before a connection transmits, or reads a control packet.
     pub(super) fn tell_load(&mut self, now: Time, handle: ConnectionHandle) {
-        let Load { busy, wait, overflows, .. } = self.line.load;
+        let Load { busy, wait, absence, overflows, .. } = self.line.load;
         let load = match busy {
             _ if self.is_swamped() => ThreadLoad::Full,
             HIGH_FROM.. if wait > WATCH_FROM || overflows => ThreadLoad::Full,
@@ -65,6 +69,7 @@ impl Endpoint {
         let is_late = overflows || wait.max(self.line.turn_wait()) > LATE_FROM;
         let connection = &mut self.slots[handle.0].connection;
         connection.set_thread_load(now, load, is_late, self.meter.is_crowded);
+        connection.expect_absence(absence);
         if connection.is_searching(now) {
             self.rush.count(now, connection.config().id, is_late);
         }

@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 
-use hawser_plane::line::MOST_GROWTH;
 use hawser_proto::StreamRank;
 use hawser_proto::for_worker::{Place, StreamLoad};
 use hawser_wire::Priority;
@@ -16,9 +15,8 @@ use super::ConnectionHandle;
 /// Fewer packets than this fill no thread. If it is behind all the same, the cause is its host or other work, and to
 /// give up streams would only lose more.
 const MIN_FULL_RATE: f64 = 3_000.0;
-/// The line creeps if it moves back by less than this. A further stream must then fit twice, since rates are uneven.
-/// So must one that fits only with the credit of earlier steps.
-const SMALL_STEP: f64 = 1.05;
+/// To pause only this share of what runs would end no overload.
+const NEXT_TO_NOTHING: f64 = 0.03;
 /// A stream is *large* with so many times the usual rate. Equal streams measure differently.
 const LARGE_FROM: f64 = 1.25;
 /// The streams of a connection with so many times the median rate go last among their equals.
@@ -26,11 +24,6 @@ const HUGE_FROM: f64 = 2.5;
 /// Large streams keep the high priority that their peers claim, while together they are at most this share of all.
 /// Those on trial keep their tier while they are at most this share of what runs.
 const TRUSTED_SHARE: f64 = 0.25;
-/// A suspect's stream is tried only if so many measurements in a row have shown room for it, which takes about a second.
-/// On a shared core, a single one can show twice the room that there is.
-const SURE_AFTER: usize = 8;
-/// Fixed costs can hide room, but not as much as this. A smaller stream is tried whatever was measured.
-const MOST_HIDDEN: f64 = 10.0 * MIN_FULL_RATE;
 
 /// A stream that has enough packets to be worth giving up.
 #[derive(Clone, Copy)]
@@ -39,9 +32,7 @@ pub(super) struct Entry {
     pub rank: StreamRank,
     /// Its connection has just been found to [lag](super::lag), or lately.
     pub lags: bool,
-    pub is_held: bool,
     pub is_on_trial: bool,
-    pub is_suspect: bool,
     pub load: StreamLoad,
 }
 
@@ -65,15 +56,11 @@ type Sizes = FxHashMap<ConnectionHandle, u32>;
 pub(super) struct Order {
     /// Those of one connection must be added together.
     pub entries: Vec<Entry>,
-    /// By how much the line is behind the last stream that runs.
-    credit: f64,
-    /// The room that the last steps back have measured, the newest first.
-    rooms: [f64; SURE_AFTER],
 }
 
 impl Order {
-    /// Sorts the entries, and changes the running rate by `factor`. Returns each with its new place. The first always runs.
-    /// A stream that is passed on is of no use alone, so the line does not part it from its first copy.
+    /// Sorts the entries, and changes the running rate by `factor`. Returns each entry with its new
+    /// place. The first always runs. A stream that is passed on is of no use alone, so the line does not part it from its first copy.
     pub fn place(&mut self, factor: f64) -> impl Iterator<Item = (Entry, Place)> {
         let huge = self.huge_connections();
         let mut allowed = self.sort(&huge);
@@ -83,65 +70,30 @@ impl Order {
         }
         let (running, barred) =
             (running_rate(&self.entries), running_rate(&self.entries[allowed..]));
-        // To bar streams is enough for now, and is no reason to resume others.
-        let factor = match factor {
-            _ if barred == 0.0 => factor,
-            ..1.0 => factor.max(1.0 - barred / running),
-            _ => 1.0 - barred / running,
+        let change = match factor {
+            // To bar streams is enough for now.
+            _ if barred > 0.0 => -barred,
+            _ if is_light => f64::INFINITY,
+            ..=1.0 => running * (factor - 1.0),
+            // A few packets cost more each than many do.
+            _ => running.max(MIN_FULL_RATE) * (factor - 1.0),
         };
-        // A step too far harms the streams that run, and an unwanted one gains nothing by haste.
-        let next = self.entries.iter().find(|it| !it.runs());
-        let creeps = factor < MOST_GROWTH && next.is_some_and(|it| it.rank.is_unwanted);
-        let factor = if creeps { factor.min(SMALL_STEP) } else { factor };
-        let credit = if factor < 1.0 { 0.0 } else { self.credit };
-        let growth = match is_light {
-            true if factor > 1.0 => f64::INFINITY,
-            true => 1.0,
-            false => factor,
-        };
-        // The one more keeps rounding from pausing the last stream that runs.
-        let room = (running + credit + 1.0) * growth;
-        let safe_room = running.midpoint((running + 1.0) * growth);
-        if growth > 1.0 {
-            self.rooms.rotate_right(1);
-            self.rooms[0] =
-                if growth < MOST_GROWTH { running * (growth - 1.0) } else { f64::INFINITY };
-        }
-        let hopeless = self.rooms.into_iter().fold(f64::INFINITY, f64::min).max(MOST_HIDDEN);
-        let before = self.entries.iter().filter(|it| it.runs()).count();
-        // A step is a rough guess, so high priority is paused only once all else has been.
+        // A step is a rough guess, so high priority is paused only once next to nothing else runs.
         let is_high = |it: &&Entry| it.runs() && it.load.priority == Priority::High;
         let high = self.entries.iter().take_while(is_high).count();
-        let spared = if factor >= 1.0 || high < before { high.max(1) } else { 1 };
+        let has_others = running - rate(&self.entries[..high]) > running * NEXT_TO_NOTHING;
+        let spared = if change >= 0.0 || barred > 0.0 || has_others { high.max(1) } else { 1 };
         let spared = spared + usize::from(self.is_first_copy(spared));
-        let (mut carried, mut has_resumed_huge) = (0.0, false);
+        // The one more keeps rounding from pausing the last stream that runs.
+        let mut left = running + change + 1.0;
         let fits = |(index, it): &(usize, &Entry)| {
-            let is_huge = huge.contains_key(&it.handle);
-            let needs_credit = !is_huge && carried + it.load.rate > (running + 1.0) * growth;
-            let margin =
-                if (factor < SMALL_STEP || needs_credit) && *index >= before { 2.0 } else { 1.0 };
-            // The credit may be room that is not there. So huge streams are tried on it one by one, and not while
-            // they are held. Otherwise they get half of what has just been measured.
-            let resumes_huge = !it.runs() && is_huge;
-            let room =
-                if resumes_huge && (it.is_held || has_resumed_huge) { safe_room } else { room };
-            let is_hopeless = resumes_huge && it.is_suspect && it.load.rate > hopeless;
-            let fits = *index < spared || (carried + margin * it.load.rate <= room && !is_hopeless);
-            carried += if fits { it.load.rate } else { 0.0 };
-            has_resumed_huge |= fits && resumes_huge;
-            fits
+            // A connection that has lagged may have costly packets.
+            left -= it.load.rate * if it.is_on_trial && !it.runs() { 2.0 } else { 1.0 };
+            *index < spared || left >= 0.0
         };
-        let mut line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
-        if line > spared && self.is_first_copy(line) {
-            line -= 1;
-            carried -= self.entries[line].load.rate;
-        }
-        // The next measurement shows again what a resumed stream has left, so that is no credit.
-        self.credit = if line < self.entries.len() && line <= before && !has_resumed_huge {
-            (room - carried - 1.0).max(0.0)
-        } else {
-            0.0
-        };
+        let line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
+        let line = line - usize::from(line > spared && self.is_first_copy(line));
+        let carried = rate(&self.entries[..line]);
         let (mut ahead, whole) = (0.0, if is_light { f64::INFINITY } else { carried.max(1.0) });
         self.entries.drain(..).enumerate().map(move |(index, entry)| {
             ahead += entry.load.rate;
@@ -277,9 +229,7 @@ mod tests {
             handle: ConnectionHandle(index),
             rank: StreamRank::new(importance, ConnectionId(index as u32)),
             lags: false,
-            is_held: false,
             is_on_trial: false,
-            is_suspect: false,
             load: StreamLoad { stream, priority, is_received: true, place, rate },
         }
     }
@@ -287,11 +237,11 @@ mod tests {
     /// The rates of the streams that are paused, in the window in which connection 0 lags and in the two after it.
     fn paused_after_a_lag(streams: &[(usize, (Priority, i16, f64))]) -> [Vec<f64>; 3] {
         let entries = streams.iter().map(|it| Entry { lags: it.0 == 0, ..entry(it.0, it.1) });
-        let mut order = Order { entries: entries.collect(), ..Order::default() };
+        let mut order = Order { entries: entries.collect() };
         [(); 3].map(|()| {
             let placed = order.place(1.0).map(|(it, place)| {
                 let (load, has_lagged) = (StreamLoad { place, ..it.load }, it.handle.0 == 0);
-                Entry { load, lags: false, is_held: has_lagged, is_on_trial: has_lagged, ..it }
+                Entry { load, lags: false, is_on_trial: has_lagged, ..it }
             });
             order.entries = placed.collect();
             order.entries.sort_by_key(|it| it.handle);
@@ -337,7 +287,7 @@ mod tests {
                 order.entries.push(it);
             }
         }
-        let running = [0.7, 0.9, 0.9, 0.1, 1.6, 1.6, 2.0, 2.0, 4.0].map(|factor| {
+        let running = [0.7, 0.9, 0.9, 0.1, 1.6, 2.0, 2.0, 1.1, 4.0].map(|factor| {
             let placed = order
                 .place(factor)
                 .map(|(it, place)| Entry { load: StreamLoad { place, ..it.load }, ..it });
@@ -362,42 +312,13 @@ mod tests {
         );
     }
 
-    #[test]
-    fn a_suspect_is_tried_only_if_it_may_fit() {
-        let is_tried = |rate, factor| {
-            let mut suspect = Entry { is_suspect: true, ..entry(0, (Priority::Normal, 0, rate)) };
-            suspect.load.place = Place::Paused;
-            let mut order = Order::default();
-            (0..50).any(|_| {
-                order.entries.push(suspect);
-                order.entries.extend((1..6).map(|it| entry(it, (Priority::Normal, 0, 3_000.0))));
-                order.place(factor).all(|(_, place)| place != Place::Paused)
-            })
-        };
-        assert!(!is_tried(80_000.0, 2.0));
-        assert!(is_tried(25_000.0, 1.1) && is_tried(80_000.0, MOST_GROWTH));
-    }
-
-    /// On a shared core, one measurement can show twice the room of the next.
-    #[test]
-    fn a_suspect_is_not_tried_on_one_lucky_measurement() {
-        let mut suspect = Entry { is_suspect: true, ..entry(0, (Priority::Normal, 0, 75_000.0)) };
-        suspect.load.place = Place::Paused;
-        let mut order = Order::default();
-        for factor in [2.0, 1.0, 3.6, 1.0, MOST_GROWTH, 1.0].repeat(10) {
-            order.entries.push(suspect);
-            order.entries.extend((1..6).map(|it| entry(it, (Priority::Normal, 0, 3_000.0))));
-            assert!(order.place(factor).any(|(_, place)| place == Place::Paused), "at {factor}");
-        }
-    }
-
     /// The ids that run after each factor, of connections with one stream each.
     fn running<const N: usize>(
         streams: &[(Priority, i16, f64)],
         factors: [f64; N],
     ) -> [Vec<usize>; N] {
         let entries = streams.iter().enumerate().map(|(index, it)| entry(index, *it)).collect();
-        let mut order = Order { entries, ..Order::default() };
+        let mut order = Order { entries };
         factors.map(|factor| {
             let placed = order.place(factor).map(|(it, place)| Entry {
                 load: StreamLoad { place, ..it.load },
@@ -421,9 +342,9 @@ mod tests {
     }
 
     #[test]
-    fn a_huge_stream_goes_first_and_small_steps_bring_it_back() {
+    fn a_huge_stream_goes_first_and_comes_back_only_if_it_fits() {
         let streams = [20_000.0, 2_000.0, 2_000.0].map(|rate| (Priority::Normal, 0, rate));
-        let [paused, still, resumed] = running(&streams, [0.7, 1.2, 1.2]);
+        let [paused, .., still, resumed] = running(&streams, [0.7, 3.0, 3.0, 3.0, 3.0, 6.0]);
         assert_eq!([&paused[..], &still, &resumed], [&[1, 2][..], &[1, 2], &[1, 2, 0]]);
     }
 

@@ -3,20 +3,30 @@
 //!
 //! A paused stream's sender only numbers its messages, so they are reported as lost in time and cost little.
 
-use hawser_plane::line::{CAUGHT_UP, FRONT, LONGEST_HORIZON, Worked};
+use hawser_plane::line::{FRONT, Worked};
 use hawser_proto::for_worker::Place;
 use hawser_wire::{Priority, Time, TimeDelta};
 
 use super::load::WATCH_FROM;
 use super::order::Entry;
-use super::{ConnectionHandle, Endpoint, Slot};
+use super::{ConnectionHandle, Driver, Endpoint, Slot};
 
-/// While streams are paused, turns begin no more often than this. With short turns a thread is always busy long
+/// While streams are paused, a turn lasts at least one part in this many of the slack. With short turns a thread is always busy long
 /// before it is full, because each turn has a fixed cost. Its load would then show no room to resume them.
-const FULL_TURN: TimeDelta = TimeDelta::from_millis(5);
+const TURN_PARTS: u64 = 10;
+/// Fixed costs can hide room. So for each such time in which the line has stood, the measured room counts once more.
+const DOUBT_LASTS: TimeDelta = TimeDelta::from_secs(10);
+/// The connections that run are taken to have at least this share of the thread's time.
+const LEAST_RUNNING: f64 = 0.25;
+/// The first step keeps at least this share of the running rate, and a later one the second.
+const LEAST_KEPT: [f64; 2] = [0.25, 0.4];
+/// A pause saves at most this share of a connection's time. Its commands and its control packets go on.
+const SAVED_BY_A_PAUSE: f64 = 0.85;
 /// A connection raises the alarm once it has lost input for so long, with no break of the second length.
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(500);
 const BREAK: TimeDelta = TimeDelta::from_millis(200);
+/// A relapse within this time of the last report is reported only if it outlasts that.
+const REPORT_GAP: TimeDelta = TimeDelta::from_millis(10_000);
 /// While deliveries are behind, the connections at the front get this long for theirs in each slice.
 const HEAD_START: TimeDelta = TimeDelta::from_millis(1);
 
@@ -30,6 +40,15 @@ pub(super) struct Strain {
     since: Time,
     last: Time,
     has_raised_alarm: bool,
+    reported_at: Option<Time>,
+}
+
+/// What the steps of the line go by.
+#[derive(Default)]
+pub(super) struct Costs {
+    /// The time that the connections have lately taken, in seconds: those with no stream in front of the line, and the others.
+    used: [f64; 2],
+    moved_at: Time,
 }
 
 /// The time for which some connection's alarm has stood.
@@ -53,12 +72,16 @@ impl Endpoint {
 
     /// The earliest time for the next turn while streams are paused, unless work is left.
     pub(super) fn rests_until(&self) -> Option<Time> {
-        let turn = || self.gathering.within_sockets(FULL_TURN, self.meter.byte_rate);
-        self.line.is_drawn().then(|| self.turn_began + turn())
+        let turn = || self.gathering.within_sockets(self.full_turn(), self.meter.byte_rate);
+        self.line.is_drawn.then(|| self.turn_began + turn())
+    }
+
+    fn full_turn(&self) -> TimeDelta {
+        self.line.usable_slack() / TURN_PARTS
     }
 
     /// Call it at the end of each turn.
-    pub(super) fn follow_line(&mut self) {
+    pub(super) fn follow_line(&mut self, driver: &mut impl Driver) {
         let length = self.clock - self.turn_began;
         self.reads.unread_from().into_iter().for_each(|at| self.line.note_wait(self.clock - at));
         let has_queue =
@@ -66,29 +89,26 @@ impl Endpoint {
         let worked = Worked {
             until: self.clock,
             busy: self.meter.end_turn(length),
-            may_rest: !has_queue && length < FULL_TURN,
+            may_rest: !has_queue && length < self.full_turn(),
         };
-        let slack = self.slacks.earliest().map_or(TimeDelta::ZERO, |it| it - Time::default());
-        self.line.harmless_wait = slack - LONGEST_HORIZON * 2;
         let steps = self.line.inputs.honest;
-        let Some(factor) = self.line.end_turn(worked) else { return };
+        let Some(factor) = self.line.end_turn(worked, || driver.run_time()) else { return };
         self.meter.end_window(self.clock, steps, self.slots.len());
-        self.line.set_horizon(
-            self.gathering.within_sockets(LONGEST_HORIZON / 2, self.meter.byte_rate) * 2,
-        );
+        let half = self.line.usable_slack() / 2;
+        self.line.socket_time = Some(self.gathering.within_sockets(half, self.meter.byte_rate) * 2);
         // An endpoint that has time to spare does not visit its connections.
         let load = self.line.load;
         if load.is_behind
             || load.wait > WATCH_FROM
-            || self.line.is_drawn()
+            || self.line.is_drawn
             || self.fair_queue.is_busy()
         {
             self.measure_streams();
-            self.place_streams(factor);
+            self.place_streams(self.step(factor));
         }
         // It has nothing to pause, or so little of its core that it catches up only just before it loses that again.
         let is_starved = load.busy >= STARVED_BUSY && load.peak > STARVED_WAIT && !load.is_flooded;
-        if (factor < 1.0 || is_starved) && !self.line.is_drawn() {
+        if (factor < 1.0 || is_starved) && !self.line.is_drawn {
             let alive = self.slots.iter().filter(|(_, it)| it.connection.has_peer(self.turn_began));
             for handle in Vec::from_iter(alive.map(|(slot, _)| ConnectionHandle(slot))) {
                 self.note_strain(handle, if factor < 1.0 { TimeDelta::ZERO } else { ALARM_AFTER });
@@ -109,41 +129,53 @@ impl Endpoint {
     /// For how long a deferred connection may go on delivering. With equal slices, all would be late together.
     pub(super) fn head_start(&self, handle: ConnectionHandle) -> TimeDelta {
         let is_in_front = self.slots[handle.0].place.is_some_and(|it| it < FRONT);
-        if is_in_front && self.delivery_wait > CAUGHT_UP { HEAD_START } else { TimeDelta::ZERO }
+        if is_in_front && self.delivery_wait > self.line.usual_wait() {
+            HEAD_START
+        } else {
+            TimeDelta::ZERO
+        }
     }
 
     fn measure_streams(&mut self) {
-        for (slot, Slot { connection, lag, place, .. }) in &mut self.slots {
+        let mut slack = None;
+        self.costs.used = self.costs.used.map(|it| it / 2.0);
+        for (slot, Slot { connection, lag, place, used, .. }) in &mut self.slots {
             *place = None;
             let handle = ConnectionHandle(slot);
             let lags = self.fair_queue.is_deferred(handle)
                 && lag.note_deferral(self.clock, self.line.stall());
-            let (is_held, is_on_trial) = (lag.is_held(self.clock), lag.is_on_trial(self.clock));
-            let is_suspect = lag.is_suspect(self.clock);
+            let (is_on_trial, mut runs) = (lag.is_on_trial(self.clock), false);
             // A dead peer's messages are hardly sent. If they counted, a live peer would be paused in its place.
             let weight = f64::from(connection.has_peer(self.turn_began));
             connection.measure_streams(self.clock, |mut load, rank| {
                 load.rate *= weight;
-                let entry = Entry { handle, rank, lags, is_held, is_on_trial, is_suspect, load };
-                self.order.entries.push(entry);
+                runs |= load.place != Place::Paused;
+                self.order.entries.push(Entry { handle, rank, lags, is_on_trial, load });
             });
+            self.costs.used[usize::from(runs)] += std::mem::take(used).as_secs_f64();
+            slack = slack.into_iter().chain(connection.slack_of_quickest_path()).min();
         }
+        self.line.slack = slack;
+    }
+
+    /// The factor on the running rate, if the thread's load is to change by `factor`.
+    fn step(&self, factor: f64) -> f64 {
+        let Costs { used: [others, running], moved_at } = self.costs;
+        let running = (running / (running + others)).max(LEAST_RUNNING);
+        let stood = (self.clock - moved_at).as_secs_f64() / DOUBT_LASTS.as_secs_f64();
+        let gain = if factor > 1.0 { 1.0 + stood } else { 1.0 } / SAVED_BY_A_PAUSE;
+        (1.0 + (factor - 1.0) * gain / running).max(LEAST_KEPT[usize::from(self.line.is_drawn)])
     }
 
     fn place_streams(&mut self, factor: f64) {
         let (mut order, mut paused) = (std::mem::take(&mut self.order), 0);
-        for (Entry { handle, load, lags, is_held, is_on_trial, .. }, place) in order.place(factor) {
+        for (Entry { handle, load, lags, is_on_trial, .. }, place) in order.place(factor) {
             if place == Place::Paused && (lags || is_on_trial) {
                 self.slots[handle.0].lag.note_pause(self.clock);
             }
-            if lags && place == Place::Paused && load.place != Place::Paused {
-                // The sockets are still full of its packets, and that is no reason to pause its neighbours.
-                let backlog = self.line.load.wait.min(LONGEST_HORIZON * 2);
-                self.line.note_step(self.clock, backlog * 2);
-                self.slots[handle.0].lag.begin_hold(self.clock);
-                if self.line.load.is_behind {
-                    self.slots[handle.0].lag.suspect(self.clock);
-                }
+            if (place == Place::Paused) != (load.place == Place::Paused) {
+                self.line.note_step(self.clock);
+                self.costs.moved_at = self.clock;
             }
             if let Place::Running(place) = place {
                 self.slots[handle.0].place.get_or_insert(place);
@@ -154,7 +186,7 @@ impl Endpoint {
             if place == Place::Paused {
                 paused += 1;
                 self.note_strain(handle, TimeDelta::ZERO);
-            } else if is_held || (self.line.is_drawn() && self.fair_queue.is_deferred(handle)) {
+            } else if lags || (self.line.is_drawn && self.fair_queue.is_deferred(handle)) {
                 self.note_strain(handle, ALARM_AFTER);
             }
         }
@@ -162,7 +194,7 @@ impl Endpoint {
             tracing::debug!(factor, paused, load = ?self.line.load, "moved the line");
         }
         self.order = order;
-        self.line.set_drawn(paused > 0);
+        self.line.is_drawn = paused > 0;
         let resting =
             self.slots.iter_mut().map(|(_, it)| it.connection.has_paused(Priority::Normal));
         self.resting = if paused > 0 { resting.map(usize::from).sum() } else { 0 };
@@ -196,11 +228,12 @@ impl Endpoint {
             // A stall is no break, but one alone must not raise the alarm.
             strain.since += gap - BREAK / 2;
         }
-        if now - strain.since >= patience && !std::mem::replace(&mut strain.has_raised_alarm, true)
-        {
-            connection.report_overload();
-        }
+        strain.has_raised_alarm |= now - strain.since >= patience;
         if strain.has_raised_alarm {
+            if strain.reported_at.is_none_or(|at| at < strain.since && now - at >= REPORT_GAP) {
+                strain.reported_at = Some(now);
+                connection.report_overload();
+            }
             let AlarmTime { total, until } = &mut self.alarm_time;
             let counted_to = std::mem::replace(until, now + BREAK).max(now);
             *total = *total + (*until - counted_to);
@@ -214,27 +247,6 @@ mod tests {
     use hawser_wire::Role;
 
     use super::*;
-
-    /// Its input waits for four horizons, which is far more than the flood explains.
-    #[test]
-    fn the_line_moves_beside_a_flood_that_takes_half_of_the_thread() {
-        let moves = |flood: f64| {
-            let (mut line, turn) = (Endpoint::default().line, TimeDelta::from_millis(5));
-            (1..=400).any(|count| {
-                let until = Time::default() + turn * count;
-                line.note_clock(until);
-                line.note_wait(LONGEST_HORIZON * 4);
-                line.inputs.honest += 100;
-                line.inputs.flooded_for = line.inputs.flooded_for + turn.scaled(flood);
-                line.end_turn(Worked { until, busy: turn, may_rest: false })
-                    .is_some_and(|it| it < 1.0)
-            })
-        };
-        assert!(moves(0.0) && moves(0.2));
-        hawser_testkit::known_bug("Z26", "the line stands", || {
-            assert!(moves(0.55), "the line stands")
-        });
-    }
 
     #[test]
     fn the_alarms_time_counts_once_for_a_thread_and_only_while_it_stands() {

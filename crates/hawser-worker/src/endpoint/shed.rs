@@ -1,6 +1,6 @@
 //! What a thread that is short of time leaves unread, so that the rest does not wait behind it.
 //!
-//! It judges a source or a repair by its header alone, and sheds three kinds:
+//! It judges a source or a repair by its head alone, and sheds three kinds:
 //!
 //! 1. Those that can add nothing: their symbols are known, or their stream is paused.
 //! 2. Those whose messages are past their deadline, as after a stall.
@@ -64,24 +64,26 @@ impl Endpoint {
     pub(super) fn sheds(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) -> bool {
         let Input::Record((path, _, envelope), head) = input else { return false };
         let is_deferred = self.fair_queue.is_deferred(handle);
-        if !(is_deferred || self.is_short()) || !head.kind.has_symbols() {
+        let is_data = head.kind.has_symbols() || (is_deferred && head.kind == Kind::Skipped);
+        if !(is_deferred || self.is_short()) || !is_data {
             return false;
         }
         let (record, waited) = (Record { head, body }, self.clock - envelope.arrived);
         let Some(worth) = self.connection(handle).worth(self.clock, path, record) else {
             return false;
         };
-        let is_in_the_way = worth.place.is_some_and(|place| {
-            // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
-            waited > self.line.longest_wait(place)
-                || (self.line.load.overflows && head.kind != Kind::Source && place > FRONT)
-        });
-        if worth.is_needed && waited <= worth.may_wait && !is_in_the_way {
+        let longest_wait = worth.place.map(|it| self.line.longest_wait(it));
+        let is_late = waited > worth.may_wait || longest_wait.is_some_and(|it| waited > it);
+        // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
+        let is_in_the_way =
+            self.line.load.overflows && head.kind != Kind::Source && worth.place > Some(FRONT);
+        if worth.is_needed && !is_late && !is_in_the_way {
             return false;
         }
         self.line.inputs.honest += 1;
-        if worth.is_needed {
-            self.drops.overflowed += 1;
+        self.drops.overflowed += u64::from(worth.is_needed);
+        // One burst can overflow the socket of a thread that has room, so that alone is no reason for the alarm.
+        if worth.is_needed && is_late {
             self.note_loss(handle);
         }
         true

@@ -329,6 +329,33 @@ impl Ends {
     }
 }
 
+/// Passes 200 repairs of a symbol that has arrived, each with the byte at this place spoiled. Returns which are refused.
+fn refusals_of_redundant_repairs(spoiled: Option<usize>) -> Vec<bool> {
+    let mut ends = Ends::new(1, 1);
+    ends.run(2, true);
+    let equation = [&[0; 2][..], &(FIRST_NUMBER as u32).to_be_bytes(), &[0, 1], &[9; 100]].concat();
+    let pass = |_| {
+        let (mut body, write) = (Vec::new(), |out: &mut Vec<u8>| out.extend(&equation));
+        ends.ends[0].protection(0).data().write(Kind::Repair, StreamNumber(0), &mut body, write);
+        spoiled.into_iter().for_each(|at| body[at] ^= 1);
+        ends.pass_repair(&body, ends.now).is_err()
+    };
+    (0..200).map(pass).collect()
+}
+
+#[test]
+fn of_repairs_that_add_nothing_no_false_head_counts_and_at_most_63_false_payloads() {
+    assert!(!refusals_of_redundant_repairs(None).contains(&true));
+    // The packet's head, the equation's, and the tag's first bytes.
+    for at in (0..13).chain(113..116) {
+        assert!(!refusals_of_redundant_repairs(Some(at)).contains(&false), "byte {at}");
+    }
+    for at in [13, 112, 116, 120] {
+        let refusals = refusals_of_redundant_repairs(Some(at));
+        assert!(refusals.is_sorted() && refusals[63], "byte {at}");
+    }
+}
+
 #[test]
 fn true_packets_that_are_shed_count_as_arrived() {
     let mut ends = Ends::new(1, 1);
@@ -373,9 +400,8 @@ fn packets_that_a_relay_has_held_back_hide_no_loss_when_they_are_shed() {
     assert_eq!(ends.absent(), 200);
 }
 
-/// The second copy of each is not believed, but checked, as if it were read.
 #[test]
-fn a_packet_that_is_believed_and_then_read_counts_once_for_its_stream() {
+fn a_packet_that_is_shed_twice_counts_once_for_its_stream() {
     let mut ends = Ends::new(1, 1);
     let count = |ends: &Ends| ends.ends[1].arrived_for(0, StreamNumber(0));
     let before = count(&ends);

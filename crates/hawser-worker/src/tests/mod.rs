@@ -1,5 +1,7 @@
 //! Tests of whole ends.
 
+mod closing;
 mod ends;
-mod moving;
+mod port;
+mod rerouting;
 mod vectors;

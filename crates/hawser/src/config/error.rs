@@ -87,6 +87,11 @@ impl std::error::Error for ConfigError {}
 pub(super) struct Table(String);
 
 impl Table {
+    /// One at the top of the file.
+    pub fn named(key: &str) -> Self {
+        Self(format!("{key}."))
+    }
+
     pub fn of_peer(name: &str) -> Self {
         Self::default().entry("peer", name)
     }

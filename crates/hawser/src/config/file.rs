@@ -11,6 +11,8 @@ use hawser_proto::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::api::ApiEntry;
+use super::desk_tunnel::DeskTunnelEntry;
+use super::drive::DriveEntry;
 use super::prefix::Prefix;
 use super::switched::Switched;
 use super::text::{self, Text};
@@ -54,6 +56,13 @@ pub struct EndpointFile {
     pub shared_interface: bool,
     /// A network device whose packets go to the peers that have `allowed` addresses.
     pub tunnel: Option<TunnelEntry>,
+    /// The way from the desk in control to the machines on its crane.
+    pub desk_tunnel: Option<DeskTunnelEntry>,
+    /// At a desk: it drives its cranes directly, and not through their hosts.
+    // On, no host's death or stall costs the driver anything. It is off by default, because the desk must
+    // reach the cranes' relays, and its cranes and hosts must allow it. Turn it on wherever it can. See
+    // journal/decisions/direct-drive.md.
+    pub drive: Option<DriveEntry>,
     /// Pools that paths refer to by name.
     #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, PoolEntry>,
@@ -115,6 +124,15 @@ pub struct PeerEntry {
     pub capacity: Option<u32>,
     /// What the other end is to a switchboard, if its streams pass one.
     pub switched: Option<Switched>,
+    /// At a host: this desk may drive directly.
+    // Off by default: `EndpointFile::drive` says why, and when to turn it on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub direct: bool,
+    /// The version of the tokens that the host derives for such a desk; by default zero. See [`RevokedEntry`].
+    pub token_version: Option<u32>,
+    /// At a crane: the streams that a desk may carry in a connection of its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drive: Vec<String>,
     /// Where a responder saves a release, and each end its peer's generation. By default systemd's `StateDirectory`, or else
     /// `NAME.state` beside the file `NAME.toml`.
     pub state_directory: Option<PathBuf>,
@@ -175,6 +193,9 @@ impl PeerEntry {
             takeover_after: None,
             capacity: None,
             switched: None,
+            direct: false,
+            token_version: None,
+            drive: Vec::new(),
             state_directory: None,
             keep_alive: None,
             importance: None,

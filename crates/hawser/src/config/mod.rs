@@ -12,6 +12,8 @@ mod api;
 mod builder;
 mod clock_claims;
 mod consoles;
+mod desk_tunnel;
+mod drive;
 mod endpoint;
 mod error;
 mod file;
@@ -50,6 +52,8 @@ pub use address::{look_up, port_of};
 pub use api::{ApiClient, ApiEntry, Right};
 pub use builder::{PathBuilder, PeerBuilder, StreamBuilder};
 pub use consoles::ConsoleNames;
+pub use desk_tunnel::{DeskTunnelEntry, DeskTunnelSettings, ForwardEntry};
+pub use drive::{DriveEntry, DrivePathEntry, DriveSettings};
 #[cfg(feature = "internals")]
 pub use endpoint::overlap;
 pub use error::ConfigError;
@@ -60,10 +64,10 @@ pub use file::{
 };
 pub use file_hash::FileHash;
 pub use hawser_proto::{
-    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, Delivery,
-    KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, PathConfig, Policy, PoolSecret, Priority,
-    PrivateKey, PublicKey, Rate, Recode, Redundancy, RelayAddress, RelayConfig, Revocation, Role,
-    Route, SecondKeys, Token, TokenClaims,
+    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, Delivery, DeskClaim,
+    DriveClaims, KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, PathConfig, Policy,
+    PoolSecret, Priority, PrivateKey, PublicKey, Rate, Recode, Redundancy, RelayAddress,
+    RelayConfig, Revocation, Role, Route, SecondKeys, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
 pub use lineage::Lineage;

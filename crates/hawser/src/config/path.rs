@@ -28,13 +28,7 @@ impl<H: Host> Resolver<'_, H> {
         path: &PathEntry,
     ) -> Result<(PathConfig, PathSocket), ConfigError> {
         let mtu = path.mtu.unwrap_or(DEFAULT_MTU);
-        // Linux keeps an interface's name, and a zero after it, in 16 bytes.
-        if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
-            return Err(table.error("interface", "no interface's name; use one from `ip link`"));
-        }
         let (route, bind) = self.route(table, peer, path)?;
-        let (name, interface) = (path.name.clone(), path.interface.clone());
-        let shared_interface = path.shared_interface.unwrap_or(self.shared_interface);
         let min_delay = path.min_delay.unwrap_or_default();
         let min_delay_back = path.min_delay_back.unwrap_or(min_delay);
         let rate = path.rate.unwrap_or(match &route {
@@ -42,42 +36,69 @@ impl<H: Host> Resolver<'_, H> {
             _ => DEFAULT_RATE,
         });
         let has_token_rate = path.rate.is_none() && matches!(route, Route::Relays { .. });
-        let (ecn, metered) = (path.ecn.unwrap_or(true), path.metered.unwrap_or(false));
+        let names = match &route {
+            Route::Relays { pool, .. } => self.names_of_relays(path, pool),
+            &Route::Connect(address) => {
+                self.names(path, path.connect.iter().map(|it| (it, address)))
+            }
+            Route::Listen => Vec::new(),
+        };
+        let (is_rate_assumed, metered) = (path.rate.is_none(), path.metered.unwrap_or(false));
         Ok((
-            PathConfig {
-                rate,
-                is_rate_assumed: path.rate.is_none(),
-                mtu,
-                min_delay,
-                min_delay_back,
-                metered,
-                route: route.clone(),
-            },
-            PathSocket {
-                name,
-                bind,
-                names: self.names(path, &route),
-                interface,
-                shared_interface,
-                dscp: path.dscp,
-                ecn,
-                has_token_rate,
-            },
+            PathConfig { rate, is_rate_assumed, mtu, min_delay, min_delay_back, metered, route },
+            PathSocket { has_token_rate, ..self.socket(table, path, bind, names)? },
         ))
     }
 
+    /// For a path through relays that gets its token later.
+    pub(super) fn path_without_token(
+        &mut self,
+        table: &Table,
+        path: &PathEntry,
+    ) -> Result<(PathSocket, Vec<RelayAddress>), ConfigError> {
+        let pool = self.pool(table, path)?;
+        let pool =
+            pool.ok_or_else(|| table.error("relays", "give exactly one of `pool` and `relays`"))?;
+        let bind = local(path.bind, pool.first().map(|relay| relay.address));
+        Ok((self.socket(table, path, bind, self.names_of_relays(path, &pool))?, pool))
+    }
+
+    fn socket(
+        &self,
+        table: &Table,
+        path: &PathEntry,
+        bind: SocketAddr,
+        names: Vec<Vec<SocketAddr>>,
+    ) -> Result<PathSocket, ConfigError> {
+        // Linux keeps an interface's name, and a zero after it, in 16 bytes.
+        if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
+            return Err(table.error("interface", "no interface's name; use one from `ip link`"));
+        }
+        Ok(PathSocket {
+            name: path.name.clone(),
+            bind,
+            names,
+            interface: path.interface.clone(),
+            shared_interface: path.shared_interface.unwrap_or(self.shared_interface),
+            dscp: path.dscp,
+            ecn: path.ecn.unwrap_or(true),
+            has_token_rate: false,
+        })
+    }
+
+    fn names_of_relays(&self, path: &PathEntry, pool: &[RelayAddress]) -> Vec<Vec<SocketAddr>> {
+        let listed = path.pool.as_ref().map(|name| &self.pools[name].relays);
+        let entries = listed.or(path.relays.as_ref()).into_iter().flatten();
+        let address = |name| Some(pool.iter().find(|it| it.name == name)?.address);
+        self.names(path, entries.filter_map(|it| Some((&it.address, address(it.name())?))))
+    }
+
     /// See [`PathSocket::names`]. The host remembers its answers, so the DNS is not asked again.
-    fn names(&self, path: &PathEntry, route: &Route) -> Vec<Vec<SocketAddr>> {
-        let chosen = match route {
-            Route::Relays { pool, .. } => {
-                let listed = path.pool.as_ref().map(|name| &self.pools[name].relays);
-                let entries = listed.or(path.relays.as_ref()).into_iter().flatten();
-                let address = |name| Some(pool.iter().find(|it| it.name == name)?.address);
-                entries.filter_map(|it| Some((&it.address, address(it.name())?))).collect()
-            }
-            &Route::Connect(address) => Vec::from_iter(path.connect.iter().map(|it| (it, address))),
-            Route::Listen => Vec::new(),
-        };
+    fn names<'a>(
+        &self,
+        path: &PathEntry,
+        chosen: impl Iterator<Item = (&'a String, SocketAddr)>,
+    ) -> Vec<Vec<SocketAddr>> {
         let all = |(name, first): (&String, SocketAddr)| {
             let mut all = self.host.look_up(name).ok()?;
             all.retain(|it| path.bind.is_none_or(|ip| ip.is_ipv4() == it.is_ipv4()));
@@ -87,7 +108,7 @@ impl<H: Host> Resolver<'_, H> {
             Some(all)
         };
         let is_name = |(text, _): &(&String, _)| text.parse::<SocketAddr>().is_err();
-        chosen.into_iter().filter(is_name).filter_map(all).collect()
+        chosen.filter(is_name).filter_map(all).collect()
     }
 
     /// The route, and the local address that it starts from.
@@ -101,30 +122,44 @@ impl<H: Host> Resolver<'_, H> {
         if direct && path.token.is_some() && (path.connect.is_some() || path.listen.is_some()) {
             return Err(table.error("token", "a path with no relay needs none; remove it"));
         }
-        let pool = match (&path.pool, &path.relays, &path.connect, path.listen) {
+        match (self.pool(table, path)?, direct, &path.connect, path.listen) {
+            (Some(pool), _, None, None) => {
+                let bind = local(path.bind, pool.first().map(|relay| relay.address));
+                Ok((Route::Relays { pool, token: self.token(table, peer, path)? }, bind))
+            }
+            (_, true, Some(remote), None) => {
+                let remote = self.address(table, "connect", remote, path.bind)?;
+                Ok((remote.map_or(IDLE, Route::Connect), local(path.bind, remote)))
+            }
+            (_, true, None, Some(_)) if path.bind.is_some() => {
+                Err(table.error("bind", "`listen` gives the local address; remove this"))
+            }
+            (_, true, None, Some(address)) => Ok((Route::Listen, address)),
+            _ => {
+                let message = "give exactly one of `pool`, `relays`, `connect` and `listen`";
+                Err(table.error("relays", message))
+            }
+        }
+    }
+
+    /// The relays of a path that has exactly one of `pool` and `relays`, and no other route.
+    fn pool(
+        &mut self,
+        table: &Table,
+        path: &PathEntry,
+    ) -> Result<Option<Vec<RelayAddress>>, ConfigError> {
+        match (&path.pool, &path.relays, &path.connect, path.listen) {
             (Some(name), None, None, None) => {
                 let Some(pool) = self.pools.get(name) else {
                     let remedy = format!("add a [pool.{name}] table, or correct the name");
                     return Err(table.error("pool", format!("there is no such pool; {remedy}")));
                 };
-                self.relays(&Table::default().entry("pool", name), &pool.relays, path.bind)?
+                self.relays(&Table::default().entry("pool", name), &pool.relays, path.bind)
+                    .map(Some)
             }
-            (None, Some(relays), None, None) => self.relays(table, relays, path.bind)?,
-            (None, None, Some(remote), None) => {
-                let remote = self.address(table, "connect", remote, path.bind)?;
-                return Ok((remote.map_or(IDLE, Route::Connect), local(path.bind, remote)));
-            }
-            (None, None, None, Some(_)) if path.bind.is_some() => {
-                return Err(table.error("bind", "`listen` gives the local address; remove this"));
-            }
-            (None, None, None, Some(address)) => return Ok((Route::Listen, address)),
-            _ => {
-                let message = "give exactly one of `pool`, `relays`, `connect` and `listen`";
-                return Err(table.error("relays", message));
-            }
-        };
-        let bind = local(path.bind, pool.first().map(|relay| relay.address));
-        Ok((Route::Relays { pool, token: self.token(table, peer, path)? }, bind))
+            (None, Some(relays), None, None) => self.relays(table, relays, path.bind).map(Some),
+            _ => Ok(None),
+        }
     }
 
     /// Those of a pool's relays that can be found today, which may be none: a retired relay or a

@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use hawser_proto::{
     ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, SecondKeys, TimeDelta,
@@ -11,6 +12,8 @@ use hawser_proto::{
 
 use super::api::ApiEntry;
 use super::consoles::ConsoleNames;
+use super::desk_tunnel::DeskTunnelSettings;
+use super::drive::DriveSettings;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
 use super::file_hash::FileHash;
@@ -32,6 +35,8 @@ pub struct EndpointSettings {
     pub api: Option<ApiEntry>,
     /// The IP or Ethernet tunnel, if it has one.
     pub tunnel: Option<TunnelSettings>,
+    /// At a desk that drives directly: how it reaches the cranes' relays.
+    pub drive: Option<DriveSettings>,
     /// Where it keeps what must outlast a boot, unless a peer names another place: systemd's
     /// `StateDirectory`, or else `NAME.state` beside the file `NAME.toml`. It is made when it is needed.
     pub state_directory: Option<PathBuf>,
@@ -68,6 +73,10 @@ pub struct PeerSettings {
     pub sockets: Vec<PathSocket>,
     /// The streams in both directions. Their names differ.
     pub streams: Vec<StreamSettings>,
+    /// At a crane: the names of those that go by a direct drive, while it has one.
+    pub drive: Vec<String>,
+    /// At a host: the version in a desk's [claim](Self::desk_claim).
+    pub token_version: u32,
 }
 
 impl PeerSettings {
@@ -115,6 +124,8 @@ pub struct StreamSettings {
     pub splices: bool,
     /// If it carries packets of the tunnel, the name of their class.
     pub tunnel_class: Option<String>,
+    /// If it carries packets of the desks' tunnel, the settings of that. Only the desk in control may have it.
+    pub desk_tunnel: Option<Arc<DeskTunnelSettings>>,
     /// If it passes a switchboard, what its peer is to that.
     pub switched: Option<Switched>,
 }
@@ -137,8 +148,14 @@ impl StreamSettings {
             tells_checked: false,
             splices: true,
             tunnel_class: None,
+            desk_tunnel: None,
             switched: None,
         }
+    }
+
+    /// Whether it carries a network device's packets.
+    pub fn is_of_tunnel(&self) -> bool {
+        self.tunnel_class.is_some() || self.desk_tunnel.is_some()
     }
 
     /// Where its gateway takes the application's datagrams in, if it has a port of its own for that.

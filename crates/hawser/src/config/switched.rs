@@ -3,14 +3,19 @@
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Delivery, NOTE_DEADLINE, Policy, Priority, Redundancy};
+use hawser_proto::{Delivery, NOTE_DEADLINE, Policy, Priority, Redundancy, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::error::{ConfigError, Table};
+use super::rtp::Rtp;
 use super::settings::{Direction, PeerSettings, StreamSettings};
 
 /// The streams of the notes between a host and a desk, from the host and from the desk.
 const NOTES: [&str; 2] = ["switchboard.offers", "switchboard.answers"];
+/// The stream in which a desk that drives directly gives its host a copy of all that the crane sends it.
+const COPY: &str = "switchboard.copy";
+/// The `silent_after` of a camera that goes to desks, unless its file gives one. An operator needs many frames a second.
+const CAMERA_SILENCE: TimeDelta = TimeDelta::from_secs(2);
 
 /// What a peer is to the switchboard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,13 +33,27 @@ pub enum Switched {
 }
 
 impl Switched {
-    /// Marks those of a peer's streams that are switched, and adds those for notes.
-    pub(super) fn apply(self, streams: &mut Vec<StreamSettings>) {
+    /// Marks those of a peer's streams that are switched, and adds those for notes and for the copy.
+    pub(super) fn apply(self, streams: &mut Vec<StreamSettings>, has_copy: bool) {
         for stream in streams.iter_mut().filter(|it| it.ring.is_none()) {
             let has_port = self == Self::Host && stream.two_way_entry().is_none();
             stream.switched = (has_port || stream.gateway.is_none()).then_some(self);
+            let is_camera = stream.direction == Direction::Receive
+                && stream.rtp.is_some_and(|it| it != Rtp::Control);
+            if is_camera && matches!(stream.switched, Some(Self::Crane | Self::Host)) {
+                stream.silent_after.get_or_insert(CAMERA_SILENCE);
+            }
         }
         let offers = if self == Self::Host { Direction::Receive } else { Direction::Send };
+        let shown = streams.iter().filter(|it| it.switched.is_some() && it.direction == offers);
+        let copy = shown.map(|it| it.deadline).max().filter(|_| has_copy).map(|deadline| {
+            let mut stream = StreamSettings::new(COPY, offers.reverse());
+            (stream.deadline, stream.switched) = (deadline, Some(self));
+            if stream.direction == Direction::Receive {
+                stream.delivery = Delivery::Unordered;
+            }
+            stream
+        });
         let notes = NOTES.into_iter().zip([offers, offers.reverse()]).map(|(name, direction)| {
             let mut stream = StreamSettings::new(name, direction);
             (stream.deadline, stream.switched) = (NOTE_DEADLINE, Some(self));
@@ -48,7 +67,7 @@ impl Switched {
             }
             stream
         });
-        streams.extend(notes.filter(|_| self != Self::Crane));
+        streams.extend(notes.filter(|_| self != Self::Crane).chain(copy));
     }
 }
 
@@ -76,6 +95,16 @@ impl StreamSettings {
     /// Whether it is one of the two in which a host and a desk agree on an assignment.
     pub fn carries_notes(&self) -> bool {
         self.switched.is_some_and(|it| it != Switched::Crane) && NOTES.contains(&&*self.name)
+    }
+
+    /// Whether it brings a host what a desk gets of its crane directly.
+    pub fn carries_copy(&self) -> bool {
+        self.switched.is_some_and(|it| it != Switched::Crane) && self.name == COPY
+    }
+
+    /// Whether it passes a switchboard, and is an application's.
+    fn is_passed_on(&self) -> bool {
+        self.switched.is_some() && !self.carries_notes() && !self.carries_copy()
     }
 }
 
@@ -151,8 +180,7 @@ fn check_at_host(peers: &[&PeerSettings]) -> Result<(), ConfigError> {
                 format!("its last 16 bits are its number, and {number} stands for {other}");
             return Err(table.error("id", problem + "; choose another"));
         }
-        let mut passed_on =
-            peer.streams.iter().filter(|it| it.switched.is_some() && !it.carries_notes());
+        let mut passed_on = peer.streams.iter().filter(|it| it.is_passed_on());
         if let Some(stream) = passed_on.find(|it| it.delivery != Delivery::Ordered) {
             let message =
                 "a switchboard passes messages on as they come; set this at the desk or the crane";
@@ -165,8 +193,7 @@ fn check_at_host(peers: &[&PeerSettings]) -> Result<(), ConfigError> {
 /// Each stream has its gateway at exactly one host.
 fn check_at_desk(hosts: &[&PeerSettings]) -> Result<(), ConfigError> {
     let all = hosts.iter().flat_map(|host| host.streams.iter().map(move |it| (host, it)));
-    let all =
-        all.filter(|(_, it)| it.ring.is_some() || (it.switched.is_some() && !it.carries_notes()));
+    let all = all.filter(|(_, it)| it.ring.is_some() || (it.is_passed_on() && !it.is_of_tunnel()));
     let (with, without): (Vec<_>, Vec<_>) = all.partition(|it| it.1.gateway.is_some());
     let (mut names, mut ports) = (HashSet::new(), HashSet::new());
     for (host, stream) in with.into_iter().chain(without) {

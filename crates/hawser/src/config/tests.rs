@@ -61,6 +61,7 @@ const CLAIMS: TokenClaims = TokenClaims {
     role: Role::Initiator,
     rate: Rate(45_000_000),
     expires: 100 * NOW,
+    drive: None,
 };
 
 fn token(claims: TokenClaims) -> String {
@@ -146,6 +147,26 @@ fn assert_refused(text: fn() -> String, cases: &[(&str, &str, &str, &str)]) {
         let error = Settings::parse(&edited(text(), from, to), &TestHost).expect_err(to);
         assert_eq!(error.key(), *key, "{error}");
         assert!(error.to_string().contains(words), "{error}");
+    }
+}
+
+#[test]
+fn the_keys_of_a_direct_drive_are_refused_where_they_can_have_no_effect() {
+    let with = |from: &'static str, key: &str| (from, format!("{from}\n{key}"));
+    for ((from, to), key, words) in [
+        (with("id = 7", "drive = ['film']"), "peer[centre].drive", "`film` is in neither"),
+        (with("id = 7", "drive = ['video']"), "peer[centre].drive", "is the responder"),
+        (with("id = 8", "drive = ['commands']"), "peer[cab].drive", "through relays"),
+        (("id = 8", "id = 65536\ndrive = ['commands']".into()), "peer[cab].drive", "under 65536"),
+        (with("id = 7", "direct = true"), "peer[centre].direct", "switched = \"desk\""),
+        (with("id = 7", "token_version = 1"), "peer[centre].token_version", "direct = true"),
+        (
+            with("threads = 2", "drive.path = [{ name = 'fibre', pool = 'fibre' }]"),
+            "drive",
+            "for a desk",
+        ),
+    ] {
+        assert_refused(endpoint_text, &[(from, &to, key, words)]);
     }
 }
 
@@ -571,4 +592,19 @@ fn no_value_however_extreme_causes_a_panic_or_a_message_with_a_rust_type() {
             }
         }
     }
+}
+
+#[test]
+fn a_host_is_warned_of_if_its_peers_rates_take_over_half_of_its_threads() {
+    let mut settings = endpoint(&endpoint_text());
+    let mut peer = settings.peers.swap_remove(0);
+    peer.config.paths.truncate(2);
+    peer.config.paths.iter_mut().for_each(|it| it.rate = Rate(50_000_000));
+    settings.peers = vec![peer; 100];
+    let mut is_warned = |threads, cores| {
+        settings.threads = std::num::NonZeroUsize::new(threads);
+        settings.capacity_warning(cores).inspect(|it| assert_eq!(it.key(), "threads")).is_some()
+    };
+    assert!(is_warned(2, None) && is_warned(0, Some(2)) && is_warned(8, Some(2)));
+    assert!(!(is_warned(3, None) || is_warned(0, Some(3)) || is_warned(0, None)));
 }

@@ -147,9 +147,7 @@ impl TunnelEntry {
         peers: &[PeerSettings],
     ) -> Result<TunnelSettings, ConfigError> {
         let device = self.device.as_deref().unwrap_or(DEFAULT_DEVICE);
-        if device.len() > 15 || text::check_name(device).is_err() {
-            return Err(error("device", "no interface's name; use up to 15 letters and digits"));
-        }
+        check_device(device).map_err(|message| error("device", message))?;
         if let Some(mac) = self.addresses.iter().find(|it| it.ip().is_none()) {
             return Err(error("addresses", format!("{mac} is no IP address; remove it")));
         }
@@ -173,7 +171,9 @@ impl TunnelEntry {
             classes: self.classes(),
             allowed,
         };
-        settings.check_paths_stay_outside(peers).map(|()| settings)
+        let routed = settings.routes.iter().chain(&settings.addresses).copied();
+        check_paths_stay_outside(routed, peers, "narrow the tunnel's `allowed` and `addresses`")?;
+        Ok(settings)
     }
 
     /// Checks what can be checked before the peers are resolved.
@@ -285,31 +285,39 @@ impl ClassEntry {
     }
 }
 
-impl TunnelSettings {
-    /// A path that was routed into its own tunnel would carry nothing.
-    fn check_paths_stay_outside(&self, peers: &[PeerSettings]) -> Result<(), ConfigError> {
-        let routed = self.routes.iter().chain(&self.addresses).map(|it| (*it, ()));
-        let routed = PrefixMap::from_iter(routed);
-        for peer in peers {
-            for (socket, path) in peer.sockets.iter().zip(&peer.config.paths) {
-                let remotes = match &path.route {
-                    Route::Relays { pool, .. } => pool.iter().map(|it| it.address).collect(),
-                    &Route::Connect(address) => vec![address],
-                    Route::Listen => Vec::new(),
-                };
-                let is_inside = |it: &SocketAddr| routed.get(it.ip().into()).is_some();
-                if let Some(remote) =
-                    remotes.into_iter().find(is_inside).filter(|_| socket.interface.is_none())
-                {
-                    let problem = format!("{} would be routed into the tunnel itself", remote.ip());
-                    let remedy = "give the path its interface, or narrow the tunnel's `allowed` and `addresses`";
-                    let table = Table::of_peer(&peer.name).entry("path", &socket.name);
-                    return Err(table.error("interface", format!("{problem}; {remedy}")));
-                }
+/// A path that was routed into its own tunnel would carry nothing.
+pub(super) fn check_paths_stay_outside(
+    routed: impl Iterator<Item = Prefix>,
+    peers: &[PeerSettings],
+    remedy: &str,
+) -> Result<(), ConfigError> {
+    let routed = PrefixMap::from_iter(routed.map(|it| (it, ())));
+    for peer in peers {
+        for (socket, path) in peer.sockets.iter().zip(&peer.config.paths) {
+            let remotes = match &path.route {
+                Route::Relays { pool, .. } => pool.iter().map(|it| it.address).collect(),
+                &Route::Connect(address) => vec![address],
+                Route::Listen => Vec::new(),
+            };
+            let is_inside = |it: &SocketAddr| routed.get(it.ip().into()).is_some();
+            if let Some(remote) =
+                remotes.into_iter().find(is_inside).filter(|_| socket.interface.is_none())
+            {
+                let problem = format!("{} would be routed into the tunnel itself", remote.ip());
+                let table = Table::of_peer(&peer.name).entry("path", &socket.name);
+                return Err(table.error(
+                    "interface",
+                    format!("{problem}; give the path its interface, or {remedy}"),
+                ));
             }
         }
-        Ok(())
     }
+    Ok(())
+}
+
+pub(super) fn check_device(name: &str) -> Result<(), &'static str> {
+    let is_name = name.len() <= 15 && text::check_name(name).is_ok();
+    is_name.then_some(()).ok_or("no interface's name; use up to 15 letters and digits")
 }
 
 fn error(key: &str, message: impl AsRef<str>) -> ConfigError {

@@ -98,6 +98,7 @@ impl StreamSettings {
     /// The stream's place in its peer's table.
     pub(super) fn table(&self, peer: &Table) -> Table {
         match self.two_way_entry() {
+            _ if self.desk_tunnel.is_some() => Table::named("desk_tunnel"),
             Some(name) => peer.entry("two_way", name),
             None => match self.rtp_entry().filter(|_| self.rtp == Some(Rtp::Control)) {
                 Some(name) => peer.entry(self.direction.reverse().name(), name),

@@ -15,7 +15,12 @@ impl EndpointFile {
     pub fn to_toml(&self) -> Result<String, ConfigError> {
         let mut top = self.clone();
         let (pools, peers) = (take(&mut top.pools), take(&mut top.peers));
+        let drive = top.drive.take();
         let mut text = lines(&top)?;
+        if let Some(mut drive) = drive {
+            let paths = list("path", &take(&mut drive.paths))?;
+            text += &format!("\n[drive]\n{}{paths}", lines(&drive)?);
+        }
         for (name, pool) in pools {
             let is_bare = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
             let name = if is_bare && !name.is_empty() { name } else { inline(&name)? };

@@ -128,7 +128,7 @@ impl Endpoint {
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn with_settings(settings: EndpointSettings) -> Result<Self, Error> {
         let EndpointSettings { threads, peers, warnings, tunnel, .. } = settings;
-        if tunnel.is_some() {
+        if tunnel.is_some() || peers.iter().flat_map(|it| &it.streams).any(|it| it.is_of_tunnel()) {
             let message = "the library has none; run this file with `hawser endpoint`";
             return Err(ConfigError::new("tunnel", message).into());
         }

@@ -48,6 +48,11 @@ impl Inlet {
         self.reader.has_news()
     }
 
+    /// Begins to bring into the cache what the next feed needs first.
+    pub fn prefetch(&self) {
+        self.reader.fetch_blindly();
+    }
+
     /// Whether the last feed has left messages, of which the bell will not tell again.
     pub fn has_more(&self) -> bool {
         self.reader.has_more()

@@ -30,7 +30,7 @@
 //! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
 //! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
 //! | 512 | both | a send stream's epoch plus its next number, or 1 after its end |
-//! | 4,096 | service | its ring: the capacity and 72 KiB more. A send stream's has only events, and a capacity of 64 KiB |
+//! | 4,096 | service | its ring: the capacity and 72 KiB more. A send stream's has only events, and a capacity of 64 KiB. The file's size gives the capacity |
 //! | after that | program | its ring: a send stream's messages, or the numbers that a receive stream has missed |
 //!
 //! A position counts bytes, and lies at `(position - base) % size`. A record takes a multiple of 64 bytes: its kind
@@ -56,7 +56,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use hawser_io::SharedMemory;
-use hawser_proto::TimeDelta;
+use hawser_proto::{Rate, TimeDelta};
 
 pub use self::bell::{Bell, MOST_SLOTS, Sleeper};
 pub use self::inlet::{Inlet, Intook};
@@ -79,6 +79,8 @@ pub const SEND_RING: usize = 1 << 20;
 const EVENT_RING: usize = 1 << 16;
 /// The same for the ring in which an application names the messages that it has missed.
 const MISS_RING: usize = 1 << 18;
+/// The largest capacity of a receive stream's ring, in MiB.
+const MOST_MIB: usize = 16;
 /// One record of an application sheds at most so many messages.
 pub(crate) const MOST_SHED: u64 = 1 << 16;
 /// The page at the start, with the positions and the [`Word`]s.
@@ -133,20 +135,27 @@ pub enum Word {
 }
 
 impl StreamMemory {
-    /// New memory, and its descriptor for the application.
-    pub fn create(direction: Direction, deadline: TimeDelta) -> io::Result<(Self, OwnedFd)> {
-        let (outbound, len) = sizes(direction, deadline);
-        let (memory, file) = SharedMemory::create(len)?;
+    /// New memory, and its descriptor for the application. `rate` is that of the stream's fastest path.
+    pub fn create(
+        direction: Direction,
+        deadline: TimeDelta,
+        rate: Rate,
+    ) -> io::Result<(Self, OwnedFd)> {
+        let outbound = match direction {
+            Direction::Send => EVENT_RING,
+            Direction::Receive => receive_capacity(deadline, rate),
+        };
+        let (memory, file) = SharedMemory::create(outbound + other_parts(direction))?;
         Ok((Self { memory: memory.into(), direction, outbound }, file))
     }
 
-    /// Maps what the service has created with the same arguments.
-    pub fn open(
-        file: BorrowedFd<'_>,
-        direction: Direction,
-        deadline: TimeDelta,
-    ) -> io::Result<Self> {
-        let (outbound, len) = sizes(direction, deadline);
+    /// Maps what the service has created for this `direction`.
+    pub fn open(file: BorrowedFd<'_>, direction: Direction) -> io::Result<Self> {
+        let len = usize::try_from(rustix::fs::fstat(file)?.st_size).unwrap_or_default();
+        let is_capacity =
+            |it: &usize| (1..=MOST_MIB << 20).contains(it) && it.is_multiple_of(EVENT_RING);
+        let outbound = len.checked_sub(other_parts(direction)).filter(is_capacity);
+        let outbound = outbound.ok_or(io::ErrorKind::InvalidData)?;
         Ok(Self { memory: SharedMemory::open(file, len)?.into(), direction, outbound })
     }
 
@@ -157,8 +166,8 @@ impl StreamMemory {
 
     /// The ring from the application to the service.
     pub fn inbound(&self) -> Ring {
-        let capacity = if self.direction == Direction::Send { SEND_RING } else { MISS_RING };
-        Ring::new(self.memory.clone(), 256, HEADER + self.outbound + OVERHANG, capacity)
+        let start = HEADER + self.outbound + OVERHANG;
+        Ring::new(self.memory.clone(), 256, start, inbound_capacity(self.direction))
     }
 
     /// The most bytes that the service can have written and the application not taken.
@@ -192,13 +201,37 @@ pub(crate) fn private_ring() -> io::Result<Ring> {
     ))
 }
 
-/// The outbound ring's capacity, and the size of the whole. All that has waited behind a loss comes at once, so a receive
-/// stream's ring grows with its deadline.
-fn sizes(direction: Direction, deadline: TimeDelta) -> (usize, usize) {
-    let deadlines = (deadline.as_nanos() / DEFAULT_DEADLINE.as_nanos()).clamp(1, 16);
-    let messages = (deadlines as usize) << 20;
-    match direction {
-        Direction::Send => (EVENT_RING, HEADER + EVENT_RING + SEND_RING + 2 * OVERHANG),
-        Direction::Receive => (messages, HEADER + messages + MISS_RING + 2 * OVERHANG),
+/// All that has waited behind a loss comes at once, so the ring of a receive stream holds what one deadline can bring.
+fn receive_capacity(deadline: TimeDelta, rate: Rate) -> usize {
+    let bytes = (rate.0 as f64 / 8.0 * deadline.as_secs_f64()) as u64;
+    let mib = bytes.div_ceil(1 << 20).max(deadline.as_nanos() / DEFAULT_DEADLINE.as_nanos());
+    (mib.clamp(1, MOST_MIB as u64) as usize) << 20
+}
+
+fn inbound_capacity(direction: Direction) -> usize {
+    if direction == Direction::Send { SEND_RING } else { MISS_RING }
+}
+
+/// The size of a stream's memory, less the capacity of its outbound ring.
+fn other_parts(direction: Direction) -> usize {
+    HEADER + inbound_capacity(direction) + 2 * OVERHANG
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn both_sides_of_a_receive_stream_have_room_for_a_deadline_at_its_rate() {
+        for (millis, mbit, mib) in [(60, 100, 1), (60, 700, 6), (180, 1, 3), (5_000, 10_000, 16)] {
+            let (deadline, rate) = (TimeDelta::from_millis(millis), Rate(mbit * 1_000_000));
+            let (own, file) = StreamMemory::create(Direction::Receive, deadline, rate).unwrap();
+            let other = StreamMemory::open(file.as_fd(), Direction::Receive).unwrap();
+            assert_eq!([own.outbound, other.outbound], [mib << 20; 2]);
+        }
+        let bell = Bell::create().unwrap().1;
+        assert!(StreamMemory::open(bell.as_fd(), Direction::Receive).is_err());
     }
 }

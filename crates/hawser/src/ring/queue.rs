@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use hawser_io::SharedMemory;
-use hawser_proto::MAX_MESSAGE;
+use hawser_proto::{Footprint, MAX_MESSAGE};
 
 use super::label::{LABEL_WORDS, Label};
 
@@ -27,6 +27,8 @@ const REWIND_AFTER: u64 = 2 << 10;
 /// Each side fetches so much ahead. A line from a distant core takes 200 ns, and the next label's place is not known
 /// until the last has been read.
 const READ_AHEAD: u64 = 4 << 10;
+/// That is begun with a label and the start of its message.
+const FIRST_FETCH: u64 = 256;
 
 /// A ring is so much larger than its capacity: for the record that makes it full, and a reserve.
 pub(super) const OVERHANG: usize = MAX_MESSAGE + (8 << 10);
@@ -164,6 +166,16 @@ impl Writer {
         true
     }
 
+    /// Notes what the next records will touch, if the reader has taken all by then.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        let Ring { memory, bytes, .. } = &self.ring;
+        footprint.add(&**memory);
+        footprint.add(self.ring.word(HEAD));
+        footprint.add(self.ring.word(TAIL));
+        let used = (self.head - self.base).min(READ_AHEAD);
+        footprint.add_addresses(memory.addresses(*bytes, used as usize));
+    }
+
     /// Shows the reader all that has been pushed. Returns whether any of it is new.
     pub fn publish(&mut self) -> bool {
         let is_new = std::mem::replace(&mut self.published, self.head) != self.head;
@@ -227,6 +239,15 @@ impl Reader {
             self.ring.prefetch(self.ring.offset(from, self.base), to - from, false);
             self.fetched = to;
         }
+    }
+
+    /// The same before a look. The writer has mostly started again at the ring's first byte.
+    pub fn fetch_blindly(&self) {
+        self.ring.memory.prefetch(self.ring.positions + HEAD, 1, false);
+        self.ring.memory.prefetch(self.ring.positions + TAIL, 1, true);
+        let offset = self.ring.offset(self.position, self.base);
+        let offset = if offset >= REWIND_AFTER { 0 } else { offset };
+        self.ring.prefetch(offset, FIRST_FETCH, false);
     }
 
     /// The next record's label.

@@ -39,6 +39,9 @@ pub enum Request {
     Hello {
         /// Its [`VERSION`].
         version: u32,
+        /// It reads a ring's capacity from its file's size. Otherwise that must follow from the deadline alone.
+        #[serde(default)]
+        takes_any_size: bool,
     },
     /// The answer is a [`Reply::Peer`] for each peer, and then [`Reply::Done`].
     List,

@@ -1,177 +1,179 @@
-//! Which worker has each connection, and the thread that moves connections away from a busy one.
+//! How many threads an endpoint has, and which of them has each connection. Both follow the rates of the peers' paths.
 //!
-//! A connection starts on its group's worker, where it shares trunks with its neighbours.
+//! A connection is on its group's thread, where it shares trunks with its neighbours. Only a thread that would be crowded
+//! gives some away. That is decided once, at the start, since a connection cannot move without losing messages.
+//! `journal/decisions/placement.md` has the measurements.
 
-use std::collections::HashMap;
-use std::io;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::cmp::Reverse;
+use std::num::NonZeroUsize;
 
-use hawser_proto::TimeDelta;
-use parking_lot::{Mutex, RwLock};
+use hawser_proto::Route;
+use rustc_hash::FxHashMap;
 
-use super::balance::{self, ThreadLoad};
-use super::control::EndpointControl;
 use super::peer::{Key, key};
-use super::pool::{WorkerHandle, owner};
-use super::worker::Worker;
-use crate::Error;
+use super::pool::owner;
+use crate::config::{ConfigError, EndpointSettings, PeerSettings, Switched};
 
-/// The threads' loads are measured over this time.
-const INTERVAL: Duration = Duration::from_millis(400);
-/// How often a move looks whether its connections have settled on their sockets, and the longest that it waits.
-/// A path leaves its former socket after a second, so the move must be given up sooner if the new one does not work.
-const SETTLING: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(800)];
+/// By default there is one thread for this many streams, or for paths of so many bits a second if that makes more. A thread
+/// has a fixed cost, and its batches grow with its load. Video that fills half of those paths then takes about a third of a core.
+const STREAMS_PER_THREAD: usize = 64;
+const RATE_PER_THREAD: u64 = 2_000_000_000;
+/// With the quickest path cut, such video on paths of this rate takes half of what a thread can carry.
+const HALF_CAPACITY: u64 = 2 * RATE_PER_THREAD;
+/// A thread is *crowded* with more than that, if it also has this many times the mean.
+const CROWDED_FROM: f64 = 1.25;
 
-/// Where the connections are.
-#[derive(Default)]
-pub(super) struct Places {
-    /// A move has it for writing while its connection is on no worker.
-    pub still: RwLock<()>,
-    /// The workers of those that have moved.
-    moved: Mutex<HashMap<Key, usize>>,
+/// The thread of each connection.
+pub(super) struct Placement {
+    /// For each thread, the rate of its paths.
+    loads: Vec<u64>,
+    /// The connections that are not on their group's.
+    away: FxHashMap<Key, usize>,
 }
 
-/// What a worker has done since its start.
-pub(super) struct Usage {
-    pub processor_time: TimeDelta,
-    /// For each connection: about the records that it has handled, and whether it can move.
-    pub connections: HashMap<Key, (u64, bool)>,
+/// What decides a connection's thread.
+#[derive(Clone, Copy)]
+struct Weight {
+    key: Key,
+    streams: usize,
+    rate: u64,
+    is_tied: bool,
 }
 
-impl EndpointControl {
-    /// The index of a connection's worker. It holds for as long as [`Places::still`] is held.
-    pub(super) fn place_of(&self, key: Key) -> usize {
-        let moved = self.places.moved.lock().get(&key).copied();
-        moved.unwrap_or_else(|| owner(key.0.group(), self.workers.len()))
+impl Placement {
+    /// Without `threads`, the peers decide their number, up to that of the `cores`.
+    pub fn new(peers: &[PeerSettings], threads: Option<NonZeroUsize>, cores: usize) -> Self {
+        let weights = Vec::from_iter(peers.iter().map(Weight::of));
+        let threads = threads.map_or_else(|| threads_for(&weights, cores), NonZeroUsize::get);
+        Self::of_weights(weights, threads)
     }
 
-    /// Runs `call` on a connection's worker, and waits for its result.
-    pub(super) fn call<R: Send + 'static>(
-        &self,
-        key: Key,
-        call: impl FnOnce(&mut Worker) -> R + Send + 'static,
-    ) -> Result<R, Error> {
-        let _still = self.places.still.read_recursive();
-        self.workers[self.place_of(key)].call(call)
+    fn of_weights(mut weights: Vec<Weight>, threads: usize) -> Self {
+        let (mut loads, mut away) = (vec![0_u64; threads], FxHashMap::default());
+        for it in &weights {
+            let load = &mut loads[owner(it.key.0.group(), threads)];
+            *load = load.saturating_add(it.rate);
+        }
+        let mean = loads.iter().map(|&it| it as f64).sum::<f64>() / threads as f64;
+        let most = HALF_CAPACITY.max((mean * CROWDED_FROM) as u64);
+        weights.sort_by_key(|it| Reverse(it.rate));
+        for &Weight { key, rate, .. } in weights.iter().filter(|it| !it.is_tied) {
+            let home = owner(key.0.group(), threads);
+            let idlest = (0..threads).min_by_key(|&it| loads[it]).unwrap_or(home);
+            if loads[home] > most && loads[idlest].saturating_add(rate) < loads[home] {
+                (loads[home], loads[idlest]) = (loads[home] - rate, loads[idlest] + rate);
+                away.insert(key, idlest);
+            }
+        }
+        Self { loads, away }
     }
 
-    /// Lets a new connection start at home, where its listening ports would bring its datagrams. If its key is still in use,
-    /// it goes to that worker, which refuses it.
-    pub(super) fn forget_place(&self, key: Key) -> Result<(), Error> {
-        let has_moved = self.places.moved.lock().contains_key(&key);
-        if has_moved && !self.call(key, move |worker| worker.find(key).is_some())? {
-            self.places.moved.lock().remove(&key);
+    pub fn threads(&self) -> usize {
+        self.loads.len()
+    }
+
+    pub fn thread_of(&self, key: Key) -> usize {
+        self.away.get(&key).copied().unwrap_or_else(|| owner(key.0.group(), self.threads()))
+    }
+
+    /// Refuses settings that would need a connection to be on another thread than it has.
+    pub fn check(&self, peer: &PeerSettings) -> Result<(), ConfigError> {
+        if self.away.contains_key(&key(peer)) && Weight::of(peer).is_tied {
+            let message = "it has left its group's crowded thread, and needs that one for a \
+                listening path, a tunnel or a two-way stream; restart the endpoint";
+            return Err(ConfigError::new(format!("peer[{}]", peer.name), message));
         }
         Ok(())
     }
+}
 
-    /// Moves a peer to the worker with this index, as a full one would. Returns whether it could.
+impl Weight {
+    fn of(peer: &PeerSettings) -> Self {
+        let (paths, streams) = (&peer.config.paths, &peer.streams);
+        // The kernel steers listeners and tunnels by the group. The others share state with their neighbours.
+        let is_tied = paths.iter().any(|it| matches!(it.route, Route::Listen))
+            || !peer.drive.is_empty()
+            || streams.iter().any(|it| {
+                it.tunnel_class.is_some()
+                    || it.desk_tunnel.is_some()
+                    || it.two_way_entry().is_some()
+                    || it.switched == Some(Switched::Host)
+            });
+        let rate = paths.iter().map(|path| path.rate.0).fold(0, u64::saturating_add);
+        Self { key: key(peer), streams: streams.len(), rate, is_tied }
+    }
+}
+
+impl EndpointSettings {
+    /// A warning if some thread gets more than half of what it can carry, on a host with so many `cores` if that is known.
+    /// The rate of a peer's only path is mostly that of a local link, and says nothing of its traffic.
     #[doc(hidden)]
-    pub fn move_peer(&self, name: &str, to: usize) -> Result<bool, Error> {
-        let key = self.peers.lock().get(name).map(key);
-        let key = key.ok_or_else(|| Error::NoPeer(name.to_owned()))?;
-        Ok(self.move_all(vec![(key, to % self.workers.len())])? == 1)
+    pub fn capacity_warning(&self, cores: Option<usize>) -> Option<ConfigError> {
+        let threads = self.threads.map(NonZeroUsize::get).into_iter().chain(cores).min()?;
+        let all = self.peers.iter().filter(|it| it.config.paths.len() > 1).map(Weight::of);
+        let weights = Vec::from_iter(all.filter(|it| it.rate <= HALF_CAPACITY / 4));
+        let total = weights.iter().map(|it| it.rate).sum::<u64>();
+        let needed = total.div_ceil(HALF_CAPACITY);
+        (needed > threads as u64).then(|| {
+            let message = format!(
+                "the paths of {} peers have {:.1} Gbit/s for {threads} threads; video that fills half of \
+                them takes over half of what those carry with the quickest path cut; give this host \
+                {needed} threads and as many cores, or fewer peers; `hawser bench overload --real` \
+                measures a thread",
+                weights.len(),
+                total as f64 / 1e9,
+            );
+            ConfigError::new("threads", message)
+        })
     }
+}
 
-    /// Returns how many have moved. One that is removed or rerouted meanwhile stays where it is.
-    fn move_all(&self, moves: Vec<(Key, usize)>) -> Result<usize, Error> {
-        let (mut leaving, mut count, began) = (Vec::new(), 0, Instant::now());
-        for (key, to) in moves {
-            if self.call(key, move |worker| worker.prepare_move(key))? {
-                leaving.push((key, to));
-            }
-        }
-        while !leaving.is_empty() && began.elapsed() < SETTLING[1] {
-            thread::sleep(SETTLING[0]);
-            for (key, to) in std::mem::take(&mut leaving) {
-                match self.carry(key, to)? {
-                    true => count += 1,
-                    false => leaving.push((key, to)),
-                }
-            }
-        }
-        let stay = |(key, _)| self.call(key, move |worker| worker.share_sockets(key));
-        leaving.into_iter().try_for_each(stay).map(|()| count)
-    }
+/// A connection never spans threads, so there are no more threads than peers.
+fn threads_for(peers: &[Weight], cores: usize) -> usize {
+    let streams: usize = peers.iter().map(|it| it.streams).sum();
+    let rate = peers.iter().map(|it| it.rate).fold(0, u64::saturating_add);
+    let wanted = streams.div_ceil(STREAMS_PER_THREAD).max(rate.div_ceil(RATE_PER_THREAD) as usize);
+    wanted.min(peers.len()).clamp(1, cores)
+}
 
-    /// Takes a connection to another worker, if it is ready.
-    fn carry(&self, key: Key, to: usize) -> Result<bool, Error> {
-        let _moving = self.places.still.write();
-        let from = self.place_of(key);
-        let Some(traveller) = self.workers[from].call(move |worker| worker.take_peer(key))? else {
-            return Ok(false);
+#[cfg(test)]
+mod tests {
+    use hawser_proto::{ConnectionId, Role};
+
+    use super::*;
+
+    fn weights(streams: usize, mbits: impl IntoIterator<Item = u64>) -> Vec<Weight> {
+        let weight = |(id, mbit): (u32, u64)| {
+            let key = (ConnectionId(id), Role::Initiator);
+            Weight { key, streams, rate: mbit * 1_000_000, is_tied: false }
         };
-        self.places.moved.lock().insert(key, to);
-        self.workers[to].call(move |worker| worker.put_peer(traveller))?;
-        tracing::debug!(id = key.0.0, from, to, "moved to another thread");
-        Ok(true)
+        (0..).zip(mbits).map(weight).collect()
     }
 
-    fn usages(&self) -> Result<(Instant, Vec<Usage>), Error> {
-        Ok((Instant::now(), WorkerHandle::call_all(&self.workers, |worker| worker.usage())?))
+    #[test]
+    fn threads_follow_the_streams_or_the_rates_up_to_the_peers_and_the_cores() {
+        let of = |peers, streams, mbit| threads_for(&weights(streams, vec![mbit; peers]), 8);
+        assert_eq!([of(0, 0, 0), of(16, 2, 115), of(64, 2, 115), of(250, 2, 115)], [1, 1, 4, 8]);
+        assert_eq!([of(100, 2, 1), of(3, 1, 10_000), of(2, 100, 1)], [4, 3, 2]);
     }
 
-    /// Runs until `stop` closes, or a worker has stopped.
-    fn balance(&self, stop: &mpsc::Receiver<()>) -> Result<(), Error> {
-        let mut last = self.usages()?;
-        while stop.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let (began, before) = std::mem::replace(&mut last, self.usages()?);
-            let loads =
-                last.1.iter().zip(&before).map(|(it, before)| it.since(before, last.0 - began));
-            let moves = balance::plan(loads.collect());
-            if !moves.is_empty() {
-                self.move_all(moves)?;
-                last = self.usages()?;
-            }
+    #[test]
+    fn an_even_port_keeps_its_groups_together() {
+        for (cranes, threads) in [(32, 4), (250, 8), (250, 3), (250, 1), (1_024, 16)] {
+            let placement = Placement::of_weights(weights(2, vec![115; cranes]), threads);
+            assert!(placement.away.is_empty(), "{cranes} on {threads}");
         }
-        Ok(())
-    }
-}
-
-impl Usage {
-    /// A connection's part of the time is taken to be its part of the records.
-    fn since(&self, before: &Self, elapsed: Duration) -> ThreadLoad {
-        let busy =
-            (self.processor_time - before.processor_time).as_secs_f64() / elapsed.as_secs_f64();
-        let records =
-            Vec::from_iter(self.connections.iter().filter_map(|(&key, &(count, can_move))| {
-                Some((key, count.saturating_sub(before.connections.get(&key)?.0) as f64, can_move))
-            }));
-        let all = records.iter().map(|it| it.1).sum::<f64>().max(1.0);
-        let movable =
-            records.into_iter().filter(|it| it.2).map(|(key, count, _)| (key, busy * count / all));
-        ThreadLoad { busy, movable: movable.collect() }
-    }
-}
-
-/// The thread that spreads the load.
-pub(super) struct Balancer {
-    stop: mpsc::Sender<()>,
-    thread: JoinHandle<()>,
-}
-
-impl Balancer {
-    /// Whether the environment has `HAWSER_SPREAD_LOAD=1`.
-    // Off by default. It lets one group's busy connections use several cores. But a move adds work to the busy thread
-    // before it takes any away, and so can lose messages that the thread would have carried. Turn it on if a group
-    // overloads its thread for good, and its ids cannot be spread. See journal/bugs/open/A2-move-drops-queued-packets.md.
-    pub fn is_wanted() -> bool {
-        std::env::var_os("HAWSER_SPREAD_LOAD").is_some_and(|it| it == "1")
     }
 
-    pub fn start(control: EndpointControl) -> io::Result<Self> {
-        let ((stop, stopped), thread) = (mpsc::channel(), thread::Builder::new());
-        // A worker that has stopped has said why.
-        let thread =
-            thread.name("hawser-balance".into()).spawn(move || drop(control.balance(&stopped)))?;
-        Ok(Self { stop, thread })
-    }
-
-    /// Waits for the end of any move.
-    pub fn stop(self) {
-        drop(self.stop);
-        self.thread.join().ok();
+    #[test]
+    fn busy_neighbours_each_get_another_thread_unless_they_are_tied() {
+        let mut port = weights(2, [2_300; 4].into_iter().chain([115; 124]));
+        let threads = |port: &[Weight], count| {
+            let placement = Placement::of_weights(port.to_vec(), count);
+            Vec::from_iter(port[..5].iter().map(|it| placement.thread_of(it.key)))
+        };
+        assert_eq!([threads(&port, 8), threads(&port, 4)], [[4, 5, 6, 7, 0], [1, 2, 3, 0, 0]]);
+        port[0].is_tied = true;
+        assert_eq!(threads(&port, 4), [0, 1, 2, 3, 0]);
     }
 }

@@ -68,6 +68,8 @@ pub(super) struct Spells {
     has_stragglers: Cell<bool>,
     /// The generation that the responder's saved record had.
     saved_generation: Cell<u32>,
+    /// A crane's direct drive lasts for one spell, which its connection to the hosts begins and ends.
+    pub is_of_drive: bool,
 }
 
 impl Spells {
@@ -82,7 +84,8 @@ impl Spells {
             desk: None,
         };
         let (has_stragglers, saved_generation) = Default::default();
-        Self { present: first.into(), named: first.holder.into(), has_stragglers, saved_generation }
+        let (present, named) = (first.into(), first.holder.into());
+        Self { present, named, has_stragglers, saved_generation, is_of_drive: false }
     }
 
     /// Call it before the connection's first session.
@@ -129,7 +132,8 @@ impl Spells {
 
     /// That of an epoch with this origin.
     pub fn bond(&self, origin: Option<u16>) -> Bond {
-        Bond { to_console: self.present.get().role == Role::Responder, to_desk: origin.is_some() }
+        let to_console = self.present.get().role == Role::Responder && !self.is_of_drive;
+        Bond { to_console, to_desk: origin.is_some() }
     }
 
     /// A message has come in an epoch with this origin.

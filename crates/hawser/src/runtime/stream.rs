@@ -4,25 +4,28 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Epoch, Event, Priority, Scope, StreamId,
-    StreamRank, Texts, Time, TimeDelta, Vitals,
+    Connection, ConnectionEvent, ConnectionStats, Count, Counted, Epoch, Event, Footprint,
+    Priority, Scope, StreamId, StreamRank, Texts, Time, TimeDelta, Vitals,
 };
 use slab::Slab;
 
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
+use super::hidden::Hidden;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
 use super::tail::Tail;
 use crate::config::{ConsoleNames, Direction};
 use crate::recorder::StreamMeter;
-use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
+use crate::stats::{ClockSettings, Failures, ProtocolStats, StreamSnapshot};
 
 /// A message may prove late after it has been taken. The connection hears of that within this time.
 const SETTLE_EVERY: TimeDelta = TimeDelta::from_millis(50);
 /// While only messages come, the adapter looks this often at what its application has taken. Most of those looks miss
 /// the cache, since another core writes there.
 const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(5);
+/// The look is left to the connection's next visit, unless that takes so much longer.
+const LOOK_WITHOUT_VISIT: TimeDelta = TimeDelta::from_millis(20);
 
 /// A worker's adapters, and what it lends them.
 pub(super) struct Adapters {
@@ -54,10 +57,18 @@ pub(super) struct Stream {
     pub look_at: Cell<Time>,
     /// It passes a switchboard, so its adapter ranks it, and follows the clock's check of what it receives.
     pub is_switched: bool,
+    /// At a crane: only the driver may have it, so it never goes to the host in place of a direct driver.
+    pub is_for_driver: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
     pub origin: Cell<Option<u16>>,
     /// The latest epoch of a receive stream that its adapter has been told of.
     pub epoch: Cell<Option<Epoch>>,
+    /// The place of a send stream's present or next epoch, unless its messages are another's.
+    pub count: Cell<Option<Count>>,
+    /// It has had no epoch since a switch, when its adapter had refused so many messages.
+    pub refused_before: Cell<Option<u64>>,
+    /// At a crane: its adapter has the stream of another connection.
+    pub hidden: Cell<Option<Hidden>>,
     pub tail: Tail,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
@@ -82,8 +93,23 @@ impl Stream {
 
     /// Tells the connection what the adapter has not handed over. Call it after each round of polling.
     pub fn settle(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
+        self.settle_by(connection, adapters, now, TimeDelta::ZERO);
+    }
+
+    /// The same, but a look at the application may be so much `overdue`.
+    fn settle_by(
+        &self,
+        connection: &mut Connection,
+        adapters: &mut Adapters,
+        now: Time,
+        overdue: TimeDelta,
+    ) {
+        if self.is_hidden() {
+            return;
+        }
         if self.is_switched && self.direction == Direction::Receive {
             let since = connection.unchecked_since(now, self.id);
+            self.pass_count(connection, adapters);
             let adapter = &mut adapters.all[self.adapter];
             adapter.note_unchecked(self.key, since);
             adapter.onward(self.key).into_iter().for_each(|it| connection.set_onward(self.id, it));
@@ -91,11 +117,12 @@ impl Stream {
         if now < self.settle_at.get() {
             return;
         }
-        if now < self.look_at.get() {
+        if now - if self.is_switched { TimeDelta::ZERO } else { overdue } < self.look_at.get() {
             let undelivered = adapters.all[self.adapter].undelivered(self.key);
             undelivered.into_iter().for_each(|it| connection.set_undelivered(it));
         } else {
             self.look_at.set(now + LOOK_EVERY);
+            adapters.all[self.adapter].flush();
             if self.is_switched {
                 let own = StreamRank { stream: Some(self.id), ..connection.rank() };
                 connection.set_rank(self.id, adapters.all[self.adapter].rank(self.key, own));
@@ -104,6 +131,53 @@ impl Stream {
             // The hand-overs of this round were later than `now`.
             self.tell_checked(connection, adapters, super::clock::quick_now());
         }
+    }
+
+    /// Notes what a delivery touches: to find its stream, and more if this one has just had messages.
+    pub fn note_footprint(&self, adapters: &Adapters, footprint: &mut Footprint) {
+        footprint.add(&self.id);
+        if self.direction == Direction::Receive && self.settle_at.get() == Time::default() {
+            footprint.add(&self.key);
+            footprint.add(&self.adapter);
+            footprint.add(&self.hidden);
+            footprint.add(&self.settle_at);
+            footprint.add(&self.origin);
+            footprint.add(&self.is_switched);
+            self.tail.note_footprint(footprint);
+            adapters.all[self.adapter].note_footprint(self.key, footprint);
+        }
+    }
+
+    fn pass_count(&self, connection: &mut Connection, adapters: &mut Adapters) {
+        if let Some(counted) = self.epoch.get().and_then(|it| connection.poll_count(it)) {
+            adapters.all[self.adapter].note_count(self.key, counted);
+        }
+    }
+
+    /// Counts the messages that were refused between two connections' epochs, since a watcher's epoch spans both.
+    pub fn count_refused(&self, adapters: &Adapters) {
+        if let Some(before) = self.refused_before.take() {
+            let refused = adapters.all[self.adapter].failures(self.key).refused - before;
+            self.count.update(|count| count.map(|it| it.after(refused)));
+        }
+    }
+
+    /// A hidden stream stands by, so it is neither down nor to blame for a miss.
+    pub fn failures(&self, adapters: &Adapters) -> Failures {
+        let failures = adapters.all[self.adapter].failures(self.key);
+        Failures { is_unused: failures.is_unused || self.is_hidden(), ..failures }
+    }
+
+    pub fn is_hidden(&self) -> bool {
+        self.hidden.get().is_some()
+    }
+
+    /// Keeps an event from its adapter, if it is hidden. An alarm is about this end, whichever connection has it.
+    fn hides(&self, event: &Event<'_>) -> bool {
+        let Some(mut hidden) = self.hidden.get() else { return false };
+        hidden.take(event);
+        self.hidden.set(Some(hidden));
+        !matches!(event, Event::Connection(ConnectionEvent::Alarm(_)))
     }
 
     /// The adapter must have had all events of its latest epoch.
@@ -158,7 +232,7 @@ impl Stream {
     ) -> Option<StreamSnapshot> {
         let protocol = self.stats_in(stats).or_else(|| self.last.clone())?;
         let &Self { opened, priority, clock, .. } = self;
-        let (name, failures) = (self.name.clone(), adapters.all[self.adapter].failures(self.key));
+        let (name, failures) = (self.name.clone(), self.failures(adapters));
         let (life, can_carry) = (self.meter.total, self.meter.can_carry(vitals));
         Some(StreamSnapshot {
             name,
@@ -212,24 +286,18 @@ impl<'a> Dispatcher<'a> {
             Some((now, texts)) => connection.poll_event(*now, texts),
             None => connection.poll_queued_event(),
         } {
-            let Event::Connection(change) = event else {
-                self.dispatch(scope, event);
-                continue;
-            };
-            self.follow_spell(scope, change, connection);
-            self.prepare_for_epoch(scope, change, connection);
-            self.dispatch(scope, Event::Connection(change));
-            if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =
-                (scope, change)
-                && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
-            {
-                let numbered = self.adapters.all[stream.adapter].numbered(stream.key);
-                if let Some(numbered) = numbered.filter(|&it| it > next) {
-                    stream.tail.raise_end(epoch, numbered);
-                }
-                stream.tell_earlier_end(connection);
+            match event {
+                Event::Connection(change) => self.change(scope, change, connection),
+                event => self.dispatch(scope, event),
             }
         }
+        if !self.spells.is_of_drive {
+            self.report_earlier_ends(connection);
+        }
+    }
+
+    /// Reports the last numbers of these streams' earlier epochs, which the peer of this connection has told.
+    pub fn report_earlier_ends(&mut self, connection: &mut Connection) {
         while let Some((epoch, next)) = connection.poll_earlier_end() {
             for (_, stream) in self.streams {
                 if let Some(numbers) = stream.tail.take_unreported(epoch, next) {
@@ -241,8 +309,62 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// Dispatches messages and losses, and settles the streams that have had any. The adapters must be flushed after that.
+    pub fn deliver(mut self, connection: &mut Connection, now: Time, texts: &mut Texts) {
+        let mut last: Option<&Stream> = None;
+        loop {
+            let next = connection.poll_delivery(now, texts);
+            let id = next.as_ref().map(|it| it.0);
+            if let Some(stream) = last.take_if(|it| Some(it.id) != id) {
+                self.unflushed.take_if(|&mut it| self.adapters.all[it].may_flush_later());
+                self.flush();
+                stream.settle_by(connection, self.adapters, now, LOOK_WITHOUT_VISIT);
+            }
+            let Some((id, event)) = next else { return };
+            last = last.or_else(|| self.streams.iter().map(|it| it.1).find(|it| it.id == id));
+            last.into_iter().for_each(|stream| self.put(stream, event.clone()));
+        }
+    }
+
+    /// Gives its adapter a stream that has been hidden.
+    pub fn show(mut self, connection: &mut Connection, stream: &Stream) {
+        for event in stream.hidden.take().into_iter().flat_map(Hidden::events) {
+            match event {
+                Event::Connection(change @ ConnectionEvent::NewEpoch(_)) => {
+                    self.change(Scope::Stream(stream.id), change, connection)
+                }
+                event => self.put(stream, event),
+            }
+        }
+    }
+
+    fn change(&mut self, scope: Scope, change: ConnectionEvent, connection: &mut Connection) {
+        self.begin_spell(self.spells.follow_holder(change, connection.is_releasing()));
+        let is_hidden = |(_, it): (_, &Stream)| Scope::Stream(it.id) == scope && it.is_hidden();
+        if self.streams.iter().any(is_hidden) {
+            return self.dispatch(scope, Event::Connection(change));
+        }
+        self.follow_spell(scope, change, connection);
+        self.prepare_for_epoch(scope, change, connection);
+        self.follow_count(scope, change, connection);
+        self.dispatch(scope, Event::Connection(change));
+        if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =
+            (scope, change)
+            && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
+        {
+            let numbered = self.adapters.all[stream.adapter].numbered(stream.key);
+            if let Some(numbered) = numbered.filter(|&it| it > next) {
+                stream.tail.raise_end(epoch, numbered);
+            }
+            stream.tell_earlier_end(connection);
+            stream
+                .count
+                .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
+        }
+    }
+
     pub fn begin_spell(&mut self, spell: Option<Spell>) {
-        let Some(spell) = spell else { return };
+        let Some(spell) = spell.filter(|_| !self.spells.is_of_drive) else { return };
         self.adapters.all.iter_mut().for_each(|it| it.begin_spell(self.peer, spell));
         for (_, stream) in self.streams.iter().filter(|it| it.1.direction == Direction::Receive) {
             self.adapters.all[stream.adapter].settle(stream.key, now());
@@ -250,7 +372,6 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn follow_spell(&mut self, scope: Scope, change: ConnectionEvent, connection: &Connection) {
-        self.begin_spell(self.spells.follow_holder(change, connection.is_releasing()));
         if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change) {
             self.begin_spell(self.spells.follow_generation(connection));
             let origin = connection.has_origin(id).then(|| epoch.origin());
@@ -284,6 +405,27 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// Tells the peer the place of an epoch that begins here, and an adapter that of one which ends.
+    fn follow_count(&mut self, scope: Scope, change: ConnectionEvent, connection: &mut Connection) {
+        let Some((_, stream)) = self.streams.iter().find(|(_, it)| Scope::Stream(it.id) == scope)
+        else {
+            return;
+        };
+        match (change, stream.direction, stream.is_switched) {
+            (ConnectionEvent::NewEpoch(epoch), Direction::Send, false) => {
+                stream.count_refused(self.adapters);
+                let first = stream.count.get().unwrap_or(Count { run: epoch.0, before: 0 });
+                stream.count.set(Some(first));
+                connection.set_count(now(), stream.id, Counted::First(first));
+            }
+            (ConnectionEvent::EpochEnded { .. }, Direction::Receive, true) => {
+                self.flush();
+                stream.pass_count(connection, self.adapters);
+            }
+            _ => {}
+        }
+    }
+
     fn dispatch(&mut self, scope: Scope, event: Event<'_>) {
         let mut streams = self.streams.iter().map(|(_, stream)| stream);
         match scope {
@@ -297,6 +439,12 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn put(&mut self, stream: &Stream, event: Event<'_>) {
+        if let Event::Connection(event) = event {
+            stream.meter.note(event);
+        }
+        if stream.hides(&event) {
+            return;
+        }
         if self.unflushed != Some(stream.adapter) {
             self.flush();
         }
@@ -304,9 +452,6 @@ impl<'a> Dispatcher<'a> {
             self.spells.note_message(origin);
         }
         stream.tail.follow(&event);
-        if let Event::Connection(event) = event {
-            stream.meter.note(event);
-        }
         if !matches!(event, Event::Delivered(_)) {
             stream.look_at.take();
         }

@@ -51,9 +51,12 @@ impl PeerSettings {
             sockets,
             file: _,
             streams: _,
+            drive: _,
+            token_version,
         } = self;
         (name, config, consoles, same_host, sockets)
             == (&other.name, &other.config, &other.consoles, &other.same_host, &other.sockets)
+            && *token_version == other.token_version
             && (second_keys, state_directory) == (&other.second_keys, &other.state_directory)
     }
 

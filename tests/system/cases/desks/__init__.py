@@ -36,6 +36,7 @@ class Plan:
     faults: tuple[str, ...]
     streams: tuple[str, ...] = tuple(STREAMS)
     has_wires: bool = True
+    direct: bool = False
 
 
 ALL = ("kill", "kill", "stop", "pause", "pause", "take", "reload")
@@ -43,6 +44,8 @@ ALL = ("kill", "kill", "stop", "pause", "pause", "take", "reload")
 
 def cases() -> Iterator[Case]:
     yield Case("desks-faults", 4600, partial(play, Plan(4, 4, 200, 3, 0.4, 40, (*ALL, "cut"))), 25, 1)
+    direct = Plan(4, 4, 200, 3, 0.4, 40, (*ALL, "cut"), direct=True)
+    yield Case("desks-faults-direct", 4605, partial(play, direct), 25, 1)
     yield Case("desks-hidden-pauses", 4610, partial(play, Plan(2, 4, 30, 1, 1, 100, ("hide",))), 20, 1)
     times = Plan(4, 4, 120, 2, 0.3, 100, (), ("video", "commands", "beside"))
     yield Case("desks-times", 4620, partial(play, times), 15, 1, 4, needs_idle_cores=True)
@@ -57,7 +60,7 @@ def play(plan: Plan, seed: int) -> Outcome:
     # A collection would go through the whole record, and stop the proxies for longer than a change takes.
     gc.disable()
     rig = Rig()
-    terminal = Terminal(rig, plan.cranes, plan.desks, list(plan.streams), plan.has_wires, seed)
+    terminal = Terminal(rig, plan.cranes, plan.desks, list(plan.streams), plan.has_wires, seed, plan.direct)
     clocks = {it: Clocks(f"{it}.clocks") for it in HOSTS if "hide" in plan.faults}
     rig.prefixes |= {it: ["env", f"CLOCKS={it}.clocks", f"LD_PRELOAD={shim('clocks')}"] for it in clocks}
     terminal.start(plan.per_second)

@@ -31,9 +31,11 @@ def judge(record: Record) -> list[Finding]:
                 continue
             # The last sends may have no note yet.
             sent_by = sent.get((it["writer"], it["index"]), float(it["t"]))
-            if it["t"] - sent_by > DEADLINE and not any(names(report, it) for report in late):
+            is_overdue = it["t"] - sent_by > DEADLINE
+            is_named = is_overdue and any(names(report, it) for report in late)
+            if is_overdue and not is_named:
                 findings.append(("never-silently-late", it["t"], f"{(it['t'] - sent_by) * 1e3:.1f} ms old: {it}"))
-            if not rights.allow(it, sent_by):
+            if not rights.allow(it, sent_by, is_named):
                 rule = "only-the-controller" if it["node"].startswith("crane") else "right-crane"
                 findings.append((rule, it["t"], str(it)))
     return findings
@@ -80,18 +82,19 @@ class Rights:
         for it in of(record, "change") + of(record, "exit"):
             for key in "desk", "crane", "node":
                 self.about[it.get(key) or ""].append(it)
-        self.spans = cache(lambda desk, crane, controls: list(self.find_spans(desk, crane, controls)))
+        self.spans = cache(lambda *key: list(self.find_spans(*key)))
 
-    def allow(self, message: Note, sent_by: float) -> bool:
+    def allow(self, message: Note, sent_by: float, is_late: bool = False) -> bool:
+        """A release may wait out a former crane, so a command that is late, and is named so, can follow it."""
         controls, sender = message["node"].startswith("crane"), message["writer"].split("/")[0]
         desk, crane = (sender, message["node"]) if controls else (message["node"], sender)
         # A command must have been written under its assignment. Video may have been on its way.
         return any(
             began <= (sent_by if controls else message["t"]) and message["sent"] <= last_send and message["t"] <= last
-            for began, last_send, last in self.spans(desk, crane, controls)
+            for began, last_send, last in self.spans(desk, crane, controls, is_late)
         )
 
-    def find_spans(self, desk: str, crane: str, controls: bool) -> Iterator[tuple[float, float, float]]:
+    def find_spans(self, desk: str, crane: str, controls: bool, is_late: bool) -> Iterator[tuple[float, float, float]]:
         """For each assignment: its start, and the latest times of a send and of an arrival under it."""
         for grant in of(self.about[desk], "change", crane=crane):
             if grant["error"] not in MAY_HAVE_ACTED or (controls and grant["mode"] != "control"):
@@ -107,6 +110,8 @@ class Rights:
                     # A repeat ends no epoch, so what was written before it may arrive after it.
                     last_send = min(last_send, it["t"])
                 elif it["crane"] and (not controls or (it["crane"], it["mode"]) == (crane, "control")):
+                    last = min(last, it["t"])
+                elif controls and not is_late and it["desk"] == desk and not it["crane"] and it.get("heard"):
                     last = min(last, it["t"])
                 elif it["desk"] == desk and (it["crane"] or it.get("heard") or it["host"] == grant["host"]):
                     last_send = min(last_send, it["t"])

@@ -14,17 +14,25 @@ from rig.record import Note, Record, of
 from rig.verdict import Finding, Outcome
 
 TAKEOVER, TAKEOVER_AFTER = "takeover-has-a-cause", 1.5
+REVOCATION, REVOKED_WITHIN = "revocation-holds", 1
 # A take that fails in any other way has changed nothing.
 MAY_HAVE_ACTED = {None, "unconfirmed", "no_answer"}
 # Commands that are given within this time may count in either order.
 SAME_TIME = 0.05
 # A drain's offer, or a takeover, may be on its way for so long, since no fault here lasts longer.
 ON_ITS_WAY = 6
+# So many short failures of a host can add up to a takeover.
+SERIES = 5
 
 
 def judge(record: Record) -> list[Finding]:
     rights, sends = Rights(record), {(it["writer"], it["index"]): it["t"] for it in of(record, "send")}
     findings = [("right-bytes", it["t"], str(it)) for it in of(record, "read", writer=None)]
+    for ban in of(record, "revoked"):
+        for it in of(record, "read") + of(record, "message") + of(record, "plc"):
+            is_its = str(it["writer"]).startswith(ban["desk"])
+            if is_its and ban["began"] + REVOKED_WITHIN < it["sent"] and it["t"] < ban["t"]:
+                findings.append((REVOCATION, it["t"], f"{it} follows {ban}"))
     for name in of(record, "settings")[0]["homes"]:
         crane = Crane(record, name)
         for it in crane.facts:
@@ -56,11 +64,12 @@ class Crane:
                 facts.append(dict(it, began=it["sent"], host=host, holders={host}, error=None))
         self.facts = sorted((it for it in facts if it["error"] is None), key=lambda it: -it["began"])
         self.against = {host: [it for it in self.facts if host not in it["holders"]] for host in HOSTS}
+        self.drive_ends = [self.drive_ends_by(it) for it in self.grants]
 
     def last_against(self, host: str, before: float) -> Note | None:
         return next((it for it in self.against[host] if it["t"] < before), None)
 
-    def takers(self, old: Note, new: Note) -> set[str]:
+    def takers(self, old: Note, new: Note, keeping: bool = False) -> set[str]:
         """Who may have taken it between two facts. No take acts after its answer, or undoes a later command."""
         is_command = old["kind"] in ("take", "release")
         return {
@@ -68,6 +77,7 @@ class Crane:
             for it in self.takes
             if it["error"] in MAY_HAVE_ACTED and old["began"] <= it["t"] and it["began"] <= new["t"]
             if not (is_command and it["given_by"] < old["began"] - SAME_TIME)
+            if it.get("keeps") or not keeping
         }
 
     def explain(self, new: Note) -> Iterator[Finding]:
@@ -84,18 +94,48 @@ class Crane:
         if old["kind"] == "drain" and host == self.home and self.may_wait(old):
             return
         [other], since = set(HOSTS) - {host}, old["began"] - ON_ITS_WAY
-        if any(it["host"] == other and since <= it["undone"] and it["began"] <= new["t"] for it in self.drains):
+        if self.is_drained(other, since, new["t"]):
             return
         if not self.has_takeover:
             yield "only-a-command-moves", new["t"], f"{new} follows {old}"
-        elif not any(it["node"] == other and since <= it["t"] and it["began"] <= new["t"] for it in self.faults):
+        elif not self.count_faults(other, since, new["t"]):
             yield TAKEOVER, new["t"], f"{new} follows {old}"
 
-    def may_move(self, since: float, until: float) -> bool:
-        """Whether it may have changed hosts with no take."""
-        spans = [(it["began"], it["undone"]) for it in self.drains]
-        spans += [(it["began"], it["t"]) for it in self.faults if self.has_takeover and it["node"] in HOSTS]
-        return any(began <= until and since - ON_ITS_WAY <= ended for began, ended in spans)
+    def is_drained(self, host: str, since: float, until: float) -> bool:
+        return any(it["host"] == host and since <= it["undone"] and it["began"] <= until for it in self.drains)
+
+    def count_faults(self, host: str, since: float, until: float) -> int:
+        return sum(it["node"] == host and since <= it["t"] and it["began"] <= until for it in self.faults)
+
+    def needs_take(self, old: Note, new: Note) -> bool:
+        """Whether only a plain take can have moved it between two facts. A host's take ends what led to a drain or a
+        takeover."""
+        if new["host"] in self.takers(old, new, keeping=True):
+            return False
+        [other] = old["holders"]
+        takes = (it for it in self.takes if (it["host"], it["error"]) == (other, None) and it["t"] < new["began"])
+        taken = max((it["began"] for it in takes), default=-math.inf)
+        since = max(taken, old["began"] - ON_ITS_WAY)
+        is_silent = old["kind"] == "drain" or new["t"] - old["began"] >= TAKEOVER_AFTER
+        has_failed = is_silent or self.count_faults(other, taken, new["t"]) >= SERIES
+        is_taken_over = self.has_takeover and has_failed and self.count_faults(other, since, new["t"])
+        return not is_taken_over and not self.is_drained(other, since, new["t"])
+
+    def drive_ends_by(self, grant: Note) -> float:
+        """A drive ends at a release, and at a plain take that moves the crane. It outlasts a drain or a takeover."""
+        since, ends = [it for it in self.facts if grant["t"] < it["began"]], math.inf
+        for new in reversed(since):
+            if new["began"] > ends:
+                break
+            if not new["holders"]:
+                ends = min(ends, new["t"])
+            elif new["kind"] != "drain":
+                old = self.last_against(new["host"], new["began"])
+                if not old or old["began"] <= grant["t"]:
+                    old = dict(grant, holders={grant["host"]} - new["holders"])
+                if old["holders"] and self.needs_take(old, new):
+                    ends = min(ends, new["t"])
+        return ends
 
     def may_wait(self, drain: Note) -> bool:
         """Whether nobody is known to have had it between its last boot and this drain."""
@@ -105,23 +145,15 @@ class Crane:
 
     def check_spell(self, message: Note, sent_by: float) -> Iterator[Finding]:
         sender = message["writer"].split("/")[0]
-
-        def has_lost_it(host: str, since: float) -> bool:
-            last = self.last_against(host, message["t"])
-            return last is not None and since < last["began"]
-
         if sender in HOSTS:
-            if has_lost_it(sender, sent_by):
-                yield "one-spell", message["t"], f"{message} outlasts {self.last_against(sender, message['t'])}"
-            return
-
-        def has_ended(grant: Note) -> bool:
-            """A drive outlasts a drain or a takeover, and a take where the crane is by then changes nothing."""
-            since = [it for it in self.against[grant["host"]] if grant["t"] < it["began"] and it["t"] < message["t"]]
-            return any(not it["holders"] or not self.may_move(grant["began"], it["t"]) for it in since)
-
-        grants = (it for it in self.grants[::-1] if it["desk"] == sender and it["began"] <= sent_by)
-        if all(has_ended(it) for it in grants if it["error"] in {*MAY_HAVE_ACTED, "overtaken"}):
+            last = self.last_against(sender, message["t"])
+            if last and sent_by < last["began"]:
+                yield "one-spell", message["t"], f"{message} outlasts {last}"
+        elif all(
+            ends < message["t"]
+            for it, ends in zip(self.grants, self.drive_ends)
+            if it["desk"] == sender and it["began"] <= sent_by and it["error"] in {*MAY_HAVE_ACTED, "overtaken"}
+        ):
             yield "assignment-ends", message["t"], str(message)
 
 
@@ -139,7 +171,13 @@ def self_test(seed: int) -> Outcome:
     take, release, by_b = note("take", 10), note("release", 20), note("take", 20, "b")
     grant = note("change", 12, desk="desk", mode="control")
     of_a, of_b, of_desk, stalled = read("a", 40), read("b", 40), read("desk", 40), read("desk", 15, 40)
-    moves, drain = "only-a-command-moves", note("drain", 20)
+    moves, ends, drain = "only-a-command-moves", "assignment-ends", note("drain", 20)
+    driven, fault = [grant, *of_desk], note("fault", 18, node="a")
+    retaken, held = [*driven, note("take", 18), by_b], dict(by_b, given_by=17, keeps=True, error="unconfirmed")
+    ban = note("revoked", 38, t=41, desk="desk")
+    failed_drain = dict(drain, began=16, t=17, undone=17, error=1)
+    # This story and the later ones have `takeover_after`.
+    takeover = (TAKEOVER, [note("fault", 20, node="a"), *of_b], [note("fault", 20, node="cranes"), *of_b])
     # The rule, the true story and the false one. Each follows `take`.
     stories = [
         (moves, [by_b, *of_b], [by_b, *of_a]),
@@ -153,16 +191,24 @@ def self_test(seed: int) -> Outcome:
         ("release-holds", [release, note("take", 30), *of_a], [release, note("boot", 30), *of_a]),
         ("release-holds", [release, note("take", 20, t=30), *of_a], [release, note("take", 19, t=30), *of_a]),
         ("one-spell", read("a", 15, 40), [by_b, note("take", 30), *read("a", 15, 40)]),
-        ("assignment-ends", [grant, *stalled], [grant, release, *stalled]),
-        ("assignment-ends", [grant, *of_desk], [grant, by_b, note("take", 30), *of_desk]),
-        ("assignment-ends", [grant, drain, *of_desk], [grant, drain, note("release", 30, "b"), *of_desk]),
+        (ends, [grant, *stalled], [grant, release, *stalled]),
+        (ends, [*driven, note("take", 30)], [*driven, by_b, note("take", 30)]),
+        (ends, [*driven, drain], [*driven, drain, note("release", 30, "b")]),
+        (ends, [*driven, drain, note("take", 30, "b")], [*driven, drain, note("take", 30)]),
+        (ends, [*driven, failed_drain, by_b], [*driven, dict(failed_drain, host="b"), by_b]),
+        (ends, [*driven, failed_drain, by_b], [*driven, failed_drain, note("take", 18), by_b]),
         ("only-the-controller", [grant, *stalled], [grant, dict(grant, desk="next", began=20, t=21), *stalled]),
-        (TAKEOVER, [note("fault", 20, node="a"), *of_b], [note("fault", 20, node="cranes"), *of_b]),
+        (ends, [*driven, dict(by_b, keeps=True)], [*driven, dict(by_b, keeps=True), note("take", 30)]),
+        (ends, [*retaken, dict(held, given_by=19)], [*retaken, held]),
+        (REVOCATION, [*driven, dict(ban, began=39.5)], [*driven, ban]),
         ("right-bytes", of_a, [dict(of_a[1], writer=None)]),
+        takeover,
+        (ends, [*driven, fault, by_b], [*driven, dict(fault, node="b"), by_b]),
+        (ends, [*driven, fault, by_b], [*driven, fault, *read("a", 19.9), by_b]),
     ]
     findings = []
     for index, (rule, true, false) in enumerate(stories):
-        start = [dict(kind="settings", homes=dict(crane="a"), takeover=rule == TAKEOVER), take]
+        start = [dict(kind="settings", homes=dict(crane="a"), takeover=index >= stories.index(takeover)), take]
         if judge(start + true) or rule not in {it[0] for it in judge(start + false)}:
             findings.append(("lie-is-caught", 0.0, f"story {index} was misjudged for `{rule}`"))
     return Outcome(findings, f"{len(stories) - len(findings)} of {len(stories)} lies were caught", [], [])

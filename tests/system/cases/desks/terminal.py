@@ -31,10 +31,13 @@ def number(node: str) -> int:
 
 
 class Terminal:
-    """A quarter of the desks are behind relays, and another quarter may only watch."""
+    """A quarter of the desks are behind relays, and another quarter may only watch. With `direct`, the first half drive
+    directly, and the third quarter through hosts."""
 
-    def __init__(self, rig: Rig, cranes: int, desks: int, streams: list[str], has_wires: bool, seed: int) -> None:
-        self.rig, self.streams = rig, streams
+    def __init__(
+        self, rig: Rig, cranes: int, desks: int, streams: list[str], has_wires: bool, seed: int, direct: bool
+    ) -> None:
+        self.rig, self.streams, self.is_direct = rig, streams, direct
         self.cranes = [f"crane-{it:04}" for it in range(1, cranes + 1)]
         self.desks = [f"desk-{it:04}" for it in range(1, desks + 1)]
         self.watchers = self.desks[-(desks // 4) :]
@@ -83,7 +86,9 @@ class Terminal:
         if "beside" in self.streams:
             streams.append({**stream("beside", BESIDE), "from": "crane", "centre_gateway_base": local(HOST_PORTS)})
         quarter, desks, half = len(self.watchers), len(self.desks), len(self.cranes) // 2
-        direct = dict(address=local(DESK_PORTS + STEP - 1), port_step=STEP)
+        in_room = dict(address=local(DESK_PORTS + STEP - 1), port_step=STEP)
+        # No wire lies between a desk and the cranes' relays.
+        route = dict(route="direct", distance="0s") if self.is_direct else {}
         shares = [f"1-{half}", f"{half + 1}-{len(self.cranes)}"]
         return dict(
             tokens_expire="2099-01-01",
@@ -92,9 +97,10 @@ class Terminal:
             stream=streams,
             centre=dict(north=dict(hosts=dict(zip(HOSTS, shares)), standby=dict(zip(HOSTS, shares[::-1])), threads=3)),
             desks=[
-                dict(numbers=f"1-{quarter}", may="control", pools=["wan"], port_step=STEP),
-                dict(numbers=f"{quarter + 1}-{desks - quarter}", may="control", **direct),
-                dict(numbers=f"{desks - quarter + 1}-{desks}", may="watch", **direct),
+                dict(numbers=f"1-{quarter}", may="control", pools=["wan"], port_step=STEP, **route),
+                dict(numbers=f"{quarter + 1}-{2 * quarter}", may="control", **in_room, **route),
+                dict(numbers=f"{2 * quarter + 1}-{desks - quarter}", may="control", **in_room),
+                dict(numbers=f"{desks - quarter + 1}-{desks}", may="watch", **in_room),
             ],
         )
 

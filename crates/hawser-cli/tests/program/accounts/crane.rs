@@ -1,11 +1,6 @@
 //! The receiving end, with its file, its log and its counters.
 
-use std::fs::File;
-
-use hawser::config::EndpointSettings;
-use hawser::runtime::EndpointControl;
 use hawser::{Endpoint, Epoch};
-use hawser_daemon::gateway::Gateway;
 use hawser_daemon::monitor::Monitor;
 use hawser_proto::Role;
 use hawser_testkit::eventually;
@@ -19,12 +14,7 @@ use crate::fixture::{Fixture, Service};
 
 pub enum Crane {
     Process(Service),
-    /// The same service in the test's process, since only an overload moves a peer in any other.
-    Hosted(Box<Gateway>),
-    Linked {
-        endpoint: Box<Endpoint>,
-        _monitor: Monitor,
-    },
+    Linked { endpoint: Box<Endpoint>, _monitor: Monitor },
 }
 
 pub fn write_file(fixture: &Fixture, adapter: Adapter, keys: &str) {
@@ -39,24 +29,16 @@ pub fn write_file(fixture: &Fixture, adapter: Adapter, keys: &str) {
             .into(),
     };
     let peer = peer(Role::Responder, "peer", 1, PATH, &[format!("{entry}\n{keys}\n")]);
-    // A peer that listens stays on its thread.
     let peer = peer.replace("listen =", "connect =");
     let top = format!("threads = 2\nsocket = {:?}\n", fixture.path("crane.sock"));
     write_end(fixture, "crane.toml", Role::Responder, &(top + &peer));
 }
 
-fn settings(fixture: &Fixture) -> EndpointSettings {
-    EndpointSettings::load(fixture.path("crane.toml")).unwrap()
-}
-
 impl Crane {
-    pub fn start(fixture: &Fixture, adapter: Adapter, moves: bool) -> Self {
+    pub fn start(fixture: &Fixture, adapter: Adapter) -> Self {
         if adapter == Adapter::Linked {
             let endpoint = Box::new(Endpoint::open(fixture.path("crane.toml")).unwrap());
             Self::Linked { _monitor: Monitor::of_endpoint(&endpoint, None).unwrap(), endpoint }
-        } else if moves {
-            let log = File::create(fixture.path("crane.log")).unwrap();
-            Self::Hosted(Gateway::start(settings(fixture), log).unwrap().into())
         } else {
             let service = fixture.start_logging("endpoint crane.toml", "crane.log");
             eventually("it is ready", || fixture.read("crane.log").contains("ready\""));
@@ -68,18 +50,9 @@ impl Crane {
         if let Self::Process(service) = self { service.pid() } else { std::process::id() }
     }
 
-    pub fn control(&self) -> Option<EndpointControl> {
-        match self {
-            Self::Process(_) => None,
-            Self::Hosted(gateway) => Some(gateway.control()),
-            Self::Linked { endpoint, .. } => Some(endpoint.try_control().unwrap()),
-        }
-    }
-
     pub fn reload(&mut self, fixture: &Fixture) {
         match self {
             Self::Process(service) => _ = fixture.run(&format!("reload {}", service.pid())),
-            Self::Hosted(gateway) => _ = gateway.reload(&settings(fixture)).unwrap(),
             Self::Linked { endpoint, .. } => _ = endpoint.reload().unwrap(),
         }
     }

@@ -5,19 +5,16 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::net::{SocketAddr, UdpSocket};
-use std::thread;
-use std::time::Duration;
 
 use fastrand::Rng;
 use hawser::Epoch;
-use hawser_daemon::monitor::{EndpointStatus, Messages};
+use hawser_daemon::monitor::{EndpointStatus, FRESH_FOR, Messages};
 use hawser_proto::Role;
 use hawser_testkit::eventually;
 
 use super::crane::{self, Crane};
 use super::reader::Reader;
 use super::{Adapter, DEADLINE_MS, PATH, READER, seeds, status, until_agreed};
-use crate::background::Background;
 use crate::direct::{peer, receives, sends, write_end};
 use crate::fixture::Fixture;
 use crate::namespace::on_own_host;
@@ -89,12 +86,12 @@ impl Run {
         let ends = [SOURCE, HOST, FAR_END].map(|end| {
             let fixture = Fixture::in_memory();
             files.write(end, &fixture);
-            (end, fixture)
+            fixture
         });
         let (mut reader, readers_die) = (Reader::of_frames(), !seed.is_multiple_of(3));
         reader.records.hears_of_all = [!readers_die; 2];
-        let ends = ends.map(|(end, fixture)| {
-            let service = Crane::start(&fixture, Adapter::Framed, end == HOST && seed % 2 == 1);
+        let ends = ends.map(|fixture| {
+            let service = Crane::start(&fixture, Adapter::Framed);
             if !readers_die {
                 reader.start(&service);
             }
@@ -163,10 +160,21 @@ impl Run {
             .ok_or_else(|| format!("of {}, some are open: {source:?}, {host:?}", self.written))
     }
 
-    /// Those of the host's `desk` lines.
-    fn causes(&self) -> Vec<serde_json::Value> {
-        let lines = crane::lines(&self.ends[HOST].1).unwrap().into_iter();
+    /// Those of its `desk` lines.
+    fn causes(&self, end: usize) -> Vec<serde_json::Value> {
+        let lines = crane::lines(&self.ends[end].1).unwrap().into_iter();
         lines.filter(|it| it["event"] == "desk").map(|it| it["cause"].clone()).collect()
+    }
+
+    /// Each epoch that a log has begun has its end there, but for the latest with each peer.
+    fn judge_ends(&self, end: usize) -> Result<(), String> {
+        let lines = crane::lines(&self.ends[end].1).unwrap();
+        let of =
+            |event| lines.iter().filter(move |it| it["stream"] == "video" && it["event"] == event);
+        let mut peers = HashSet::new();
+        let mut earlier = of("new_epoch").rev().filter(|it| !peers.insert(it["peer"].to_string()));
+        let open = earlier.find(|it| of("epoch_ended").all(|end| end["epoch"] != it["epoch"]));
+        open.map_or(Ok(()), |it| Err(format!("end {end} has logged no end of {it}")))
     }
 
     /// How many numbers the far end has reported in that way.
@@ -178,7 +186,8 @@ impl Run {
     fn play_epoch(&mut self, ending: Ending) {
         println!("{ending:?}");
         let before = until_agreed(|| self.not_passed_on());
-        let (causes, told) = (self.causes().len(), self.lost_after_end());
+        let causes = [SOURCE, HOST, FAR_END].map(|it| self.causes(it).len());
+        let told = self.lost_after_end();
         (0..self.rng.u8(4..12)).for_each(|_| self.step());
         self.send(20);
         match ending {
@@ -198,8 +207,13 @@ impl Run {
             Ending::Release => true,
         };
         let is_hosts = matches!(ending, Ending::Reload(entry) if OWNERS[entry] == HOST);
+        if let (Ending::Reload(entry), true) = (ending, ends_control) {
+            let end = OWNERS[entry];
+            eventually("the log names the reload", || {
+                self.causes(end)[causes[end]..] == ["reloaded"]
+            });
+        }
         if ends_control && is_hosts {
-            eventually("the log names the reload", || self.causes()[causes..] == ["reloaded"]);
             // The crane is told at its next epoch, and the host may not know all before the desk has heard of the end.
             until_agreed(|| self.not_passed_on());
         }
@@ -213,9 +227,14 @@ impl Run {
             more if ends_control && more == self.lost_after_end() - told => Ok(()),
             more => Err(format!("the source has numbered {more} more than the host")),
         });
+        if ends_control {
+            // That allows for a host that is behind, but the next epoch must start from its true count.
+            std::thread::sleep(FRESH_FOR.into());
+        }
     }
 
     fn judge(&mut self) -> Result<(), String> {
+        [SOURCE, HOST, FAR_END].into_iter().try_for_each(|it| self.judge_ends(it))?;
         self.reader.read(usize::MAX);
         let [far_end, host] = [FAR_END, HOST].map(|it| self.counts(it));
         let records = &mut self.reader.records;
@@ -251,18 +270,9 @@ fn all_agree(names: [&'static str; 2]) {
         println!("{names:?}, seed {seed}");
         let mut run = Run::new(names, seed);
         run.command("desk control desk crane");
-        let mover = run.ends[HOST].0.control().map(|control| {
-            eventually("it moves", || (0..2).any(|it| control.move_peer("desk", it).unwrap()));
-            let mut rng = run.rng.fork();
-            Background::repeat(move || {
-                control.move_peer(names[rng.usize(..2)], rng.usize(..2)).ok();
-                thread::sleep(Duration::from_millis(15));
-            })
-        });
         let mut endings = Vec::from_iter((0..4).map(Ending::Reload).chain([Ending::Release]));
         run.rng.shuffle(&mut endings);
         endings.into_iter().for_each(|it| run.play_epoch(it));
-        drop(mover);
 
         // The host's log has an epoch's length only at its end.
         run.command("desk release desk");

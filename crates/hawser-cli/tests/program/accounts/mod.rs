@@ -1,6 +1,6 @@
 //! The reader's own record, the log and the counters of both ends must say the same of each message, in every epoch.
 //!
-//! Readers stall, die and start late at random, while both ends reload and the peer moves between threads. No rule
+//! Readers stall, die and start late at random, while both ends reload. No rule
 //! depends on how many messages get through.
 
 mod crane;
@@ -21,7 +21,6 @@ use hawser_testkit::{TIMEOUT, eventually};
 use self::crane::Crane;
 use self::program::{Binding, Built};
 use self::reader::Reader;
-use crate::background::Background;
 use crate::direct::{peer, write_end};
 use crate::fixture::{Fixture, Service};
 use crate::namespace::{is_permitted, on_own_host, shell};
@@ -101,8 +100,7 @@ impl<'a> Run<'a> {
             (if rng.bool() { "ordered" } else { "unordered" }, !seed.is_multiple_of(3));
         adapter.write_console(&fixture, DEADLINE_MS);
         adapter.write_crane(&fixture, DEADLINE_MS, delivery);
-        let can_move = ![Adapter::TwoWay, Adapter::Tunnel].contains(&adapter);
-        let crane = Crane::start(&fixture, adapter, can_move && seed % 2 == 1);
+        let crane = Crane::start(&fixture, adapter);
         let console = fixture.start("endpoint console.toml");
         let _program = Endpoint::attach(fixture.runtime_directory().join("console.sock")).unwrap();
         let sender = _program.peers()[0].streams()[0].sender().unwrap();
@@ -226,15 +224,6 @@ fn until_agreed<T>(mut verdict: impl FnMut() -> Result<T, String>) -> T {
 fn play(adapter: Adapter, seed: u64, built: Option<&Built>) {
     println!("{adapter:?}, seed {seed}");
     let mut run = Run::new(adapter, seed, built);
-    let mover = run.crane.control().map(|control| {
-        run.sender.wait_for_epoch(TIMEOUT).unwrap();
-        eventually("it moves", || control.move_peer("peer", 1).unwrap());
-        let mut threads = 0..;
-        Background::repeat(move || {
-            control.move_peer("peer", threads.next().unwrap()).ok();
-            thread::sleep(Duration::from_millis(30));
-        })
-    });
     let mut endings = [(true, true), (true, false), (false, true), (false, false)];
     run.rng.shuffle(&mut endings);
     for (deadline_ms, ending) in (DEADLINE_MS + 1..).zip(endings) {
@@ -244,7 +233,6 @@ fn play(adapter: Adapter, seed: u64, built: Option<&Built>) {
     // and its predecessors must have heard of every number.
     let whole = (adapter == Adapter::Ring && run.readers_die)
         .then(|| run.play_epoch(DEADLINE_MS + 5, endings[0], true));
-    drop(mover);
 
     // No line or count that comes after they agree may spoil that.
     let Run { mut reader, crane, fixture, .. } = run;

@@ -1,6 +1,9 @@
 //! An assignment lasts as long as the connections that it names, and a host says only what it knows of it.
 
+use std::io::{Read, Write};
 use std::net::UdpSocket;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
 use std::thread;
 use std::time::Duration;
 
@@ -9,6 +12,7 @@ use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use super::desks::{HOST, Terminal, write_files};
+use super::socket_name;
 use crate::applications::Applications;
 use crate::background::Background;
 use crate::fixture::Fixture;
@@ -137,17 +141,22 @@ fn a_controller_that_becomes_a_watcher_gets_a_keyframe_from_a_slow_crane() {
         out.send_to(&packet, "127.0.0.1:7300").unwrap();
         thread::sleep(Duration::from_millis(10));
     });
-    // On a machine that stalls, the host may miss the crane before the command comes.
+    let host = SocketAddr::from_abstract_name(socket_name(&terminal.host)).unwrap();
+    let body = r#"{"crane": "crane-0007", "mode": "watch"}"#;
+    let request =
+        format!("PUT /v1/desks/desk-0001 HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    // The command must come before the host misses the crane, which leaves no time to start a program.
     eventually("it watches", || {
         terminal.assign(1, "control");
         camera.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         while camera.recv(&mut []).is_ok() {}
+        let (mut client, mut answer) = (UnixStream::connect_addr(&host).unwrap(), [0; 12]);
         terminal.crane.signal(Signal::STOP);
-        let wake = format!("sleep 1.2; kill -CONT {}", terminal.crane.pid());
-        thread::scope(|scope| {
-            scope.spawn(|| crate::namespace::run(&wake));
-            terminal.put("tos", 1, "watch", false) == "ok"
-        })
+        client.write_all(request.as_bytes()).unwrap();
+        thread::sleep(Duration::from_millis(1_200));
+        terminal.crane.signal(Signal::CONT);
+        client.read_exact(&mut answer).unwrap();
+        answer == *b"HTTP/1.1 200"
     });
     camera.set_read_timeout(Some(TIMEOUT)).unwrap();
     camera.recv(&mut []).unwrap();

@@ -60,9 +60,14 @@ impl Terminal {
 
     /// With this text in the place of its first stream's name.
     pub fn start_with_first_stream(text: &str) -> Option<Self> {
+        Self::start_by("host", text)
+    }
+
+    fn start_by(route: &str, text: &str) -> Option<Self> {
         let port = Port::new()?;
         port.0.write("inventory.toml", &blocks(GUIDE, "toml").concat());
         port.0.edit("inventory.toml", "name = \"video\"", text);
+        port.0.edit("inventory.toml", "route = \"direct\"", &format!("route = '{route}'"));
         write_files(&port);
         let start = |file: &str| port.0.start(&format!("endpoint fleet/{file}.toml"));
         let terminal = Self {
@@ -72,17 +77,23 @@ impl Terminal {
             desks: [1, 2, 3].map(|it| start(&format!("desks/desk-000{it}"))),
             port,
         };
-        for desk in 1..=3 {
-            terminal.assign(desk, "watch");
-            let release = format!("DELETE /v1/desks/desk-000{desk}");
-            // For 5 s after a stall, a host refuses a release with no date.
+        (1..=3).for_each(|desk| terminal.assign(desk, "watch"));
+        let port = &terminal.port;
+        let release = |desk| {
+            let request = format!("DELETE /v1/desks/desk-000{desk}");
             eventually("the desk is released", || {
-                let outcome =
-                    terminal.port.outcome("tos", HOST, &release, r#"{"operator": "setting up"}"#);
-                assert!(["ok", "too_old"].contains(&&*outcome), "{outcome}");
-                outcome == "ok"
-            });
-        }
+                match &*port.outcome("tos", HOST, &request, r#"{"operator": "setting up"}"#) {
+                    "ok" => true,
+                    // For 5 s after a stall, a host refuses a release with no date.
+                    "too_old" => false,
+                    // A desk obeys, but cannot vouch for an earlier process until it has run for its longest deadline.
+                    "unconfirmed" if text.contains("deadline") => true,
+                    other => panic!("{other}"),
+                }
+            })
+        };
+        std::thread::scope(|scope| (1..=3).for_each(|it| _ = scope.spawn(move || release(it))));
+        eventually("no desk has a crane", || terminal.modes() == "- - -");
         Some(terminal)
     }
 
@@ -178,6 +189,15 @@ fn each_client_changes_only_what_its_rights_allow_and_the_log_says_who_did() {
 
 #[test]
 fn no_command_of_the_old_desk_waits_in_a_cranes_ring_after_an_assignment() {
+    change_the_desk_of_a_ring("host");
+}
+
+#[test]
+fn no_command_of_the_old_direct_driver_waits_in_a_cranes_ring_after_an_assignment() {
+    change_the_desk_of_a_ring("direct");
+}
+
+fn change_the_desk_of_a_ring(route: &str) {
     let slew = "name = 'slew'
         from = 'centre'
         deadline = '20s'
@@ -185,7 +205,7 @@ fn no_command_of_the_old_desk_waits_in_a_cranes_ring_after_an_assignment() {
         desk_gateway = '127.0.0.1:7404'
         [[stream]]
         name = 'video'";
-    let Some(terminal) = Terminal::start_with_first_stream(slew) else { return };
+    let Some(terminal) = Terminal::start_by(route, slew) else { return };
     let socket = terminal.port.0.runtime_directory().join("crane-0007.sock");
     let crane = hawser::Endpoint::attach(socket).unwrap();
     let mut slew = crane.peers()[0].receiver("slew").unwrap();
@@ -206,9 +226,18 @@ fn no_command_of_the_old_desk_waits_in_a_cranes_ring_after_an_assignment() {
 
 #[test]
 fn no_command_of_the_old_desk_waits_in_a_linked_crane_after_an_assignment() {
+    change_the_desk_of_a_linked_crane("host");
+}
+
+#[test]
+fn no_command_of_the_old_direct_driver_waits_in_a_linked_crane_after_an_assignment() {
+    change_the_desk_of_a_linked_crane("direct");
+}
+
+fn change_the_desk_of_a_linked_crane(route: &str) {
     let slew = "name = 'slew'\nfrom = 'centre'\ndeadline = '20s'\ncrane_gateway = '127.0.0.1:7304'
         desk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'";
-    let Some(mut terminal) = Terminal::start_with_first_stream(slew) else { return };
+    let Some(mut terminal) = Terminal::start_by(route, slew) else { return };
     terminal.crane.stop(Signal::TERM);
     let crane =
         hawser::Endpoint::open(terminal.port.0.path("fleet/cranes/crane-0007.toml")).unwrap();

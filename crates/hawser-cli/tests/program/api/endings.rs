@@ -177,10 +177,10 @@ fn a_reload_that_changes_a_command_stream_is_named_as_the_end_of_control() {
     let Some(terminal) = Terminal::start_with_first_stream(SLEW) else { return };
     // Only the crane's, since a reload may close the desk's or the crane's first.
     let file = terminal.port.0.read(HOST);
-    let place = file.find("20s").unwrap();
+    let place = terminal.port.0.find(HOST, "20s");
     assert!(file[..place].rsplit_once("switched = ").unwrap().1.starts_with("\"crane"), "{file}");
     terminal.assign(1, "control");
-    terminal.port.0.write(HOST, &file.replacen("20s", "21s", 1));
+    terminal.port.0.edit(HOST, "20s", "21s");
     terminal.port.0.run(&format!("reload {}", terminal.host.pid()));
     assert_eq!(next_cause(&terminal.host), Cause::Reloaded);
     assert_eq!(next_cause(&terminal.desks[0]), Cause::Reloaded);

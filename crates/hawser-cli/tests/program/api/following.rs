@@ -1,8 +1,11 @@
-//! Desks follow their crane from host to host with no command, and nothing but a command gives one control.
+//! Desks follow their crane from host to host with no command, and nothing but a command gives one control. Each test
+//! plays both routes.
+
+mod direct;
 
 use std::net::UdpSocket;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_daemon::log::Event;
 use hawser_daemon::switchboard::{Cause, Mode};
@@ -14,7 +17,7 @@ use crate::fixture::{Fixture, Service};
 use crate::namespace::in_own_network;
 use crate::spares::target;
 
-const INVENTORY: &str = r#"
+pub(super) const INVENTORY: &str = r#"
 tokens_expire = "2100-01-01"
 take_waiting = true
 takeover_after = "1s"
@@ -26,7 +29,7 @@ stream = [
   { name = "commands", from = "centre", deadline = "1s", crane_gateway = "127.0.0.1:7302", desk_gateway = "127.0.0.1:7402" },
 ]
 desks = [
-  { numbers = "1-2", may = "control", address = "127.0.0.1:7409", port_step = 10 },
+  { numbers = "1-2", may = "control", route = "ROUTE", address = "127.0.0.1:7409", port_step = 10 },
   { numbers = "3", may = "watch", address = "127.0.0.1:7409", port_step = 10 },
 ]"#;
 const HOSTS: [&str; 2] = ["fleet/centres/north/north-1.toml", "fleet/centres/south/south-1.toml"];
@@ -36,28 +39,38 @@ const SOUTH: usize = 1;
 
 /// Desk 1 drives through the north, and desk 3 watches. The camera and both joysticks never stop.
 struct Site {
+    is_direct: bool,
     _writers: Background,
     /// The crane's, and each desk's.
     readers: [UdpSocket; 4],
     hosts: [Service; 2],
     crane: Service,
     desks: [Service; 3],
-    _relay: Service,
+    relay: Service,
     fixture: Fixture,
 }
 
 impl Site {
-    fn start() -> Option<Self> {
-        in_own_network()?;
+    fn each() -> impl Iterator<Item = Self> {
+        in_own_network().into_iter().flat_map(|()| ["host", "direct"]).map(Self::start)
+    }
+
+    fn start(route: &str) -> Self {
+        Self::start_from(INVENTORY, route)
+    }
+
+    fn start_from(inventory: &str, route: &str) -> Self {
+        println!("the route is {route}");
         let fixture = Fixture::in_memory();
-        fixture.write("inventory.toml", INVENTORY);
+        fixture.write("inventory.toml", &inventory.replace("ROUTE", route));
         fixture.run("fleet inventory.toml --out fleet");
         let readers =
             [7302, 7410, 7420, 7430].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
         readers.iter().for_each(|it| it.set_nonblocking(true).unwrap());
         let writer = UdpSocket::bind("127.0.0.1:0").unwrap();
         let site = Self {
-            _relay: fixture.start("relay fleet/relays/fibre-1.toml"),
+            is_direct: route == "direct",
+            relay: fixture.start("relay fleet/relays/fibre-1.toml"),
             hosts: HOSTS.map(|it| fixture.start(&format!("endpoint {it}"))),
             crane: fixture.start(&format!("endpoint {CRANE}")),
             desks: [1, 2, 3]
@@ -74,7 +87,7 @@ impl Site {
         site.confirm(NORTH, "desk watch desk-0003 crane-0007");
         site.confirm(NORTH, "desk control desk-0001 crane-0007 --operator Ada");
         site.expect(Some(1), &[1, 3]);
-        Some(site)
+        site
     }
 
     /// What it has printed, or its error.
@@ -126,7 +139,9 @@ impl Site {
     }
 
     fn await_list(&self, host: usize, line: &str) {
-        eventually(line, || {
+        let is_direct = self.is_direct && line.contains("control");
+        let line = line.replace("0007", if is_direct { "0007 directly" } else { "0007" });
+        eventually(&line, || {
             self.command(host, "desk list").is_ok_and(|it| it.lines().any(|it| it == line))
         });
     }
@@ -134,34 +149,39 @@ impl Site {
 
 #[test]
 fn desks_follow_their_crane_when_its_host_dies_or_restarts() {
-    let Some(mut site) = Site::start() else { return };
-    site.hosts[NORTH].signal(Signal::KILL);
-    site.await_crane_at(SOUTH);
-    site.expect(Some(1), &[1, 3]);
-    site.await_list(SOUTH, "desk-0001 controls crane-0007 for \"Ada\"");
-    for service in [&site.desks[0], &site.hosts[SOUTH]] {
-        service.wait_for(|it| {
-            matches!(it, Event::Desk { mode: Some(Mode::Control), cause: Cause::Followed, .. })
-        });
+    for mut site in Site::each() {
+        site.hosts[NORTH].signal(Signal::KILL);
+        site.await_crane_at(SOUTH);
+        site.expect(Some(1), &[1, 3]);
+        site.await_list(SOUTH, "desk-0001 controls crane-0007 for \"Ada\"");
+        for service in [&site.desks[0], &site.hosts[SOUTH]] {
+            service.wait_for(|it| {
+                matches!(it, Event::Desk { mode: Some(Mode::Control), cause: Cause::Followed, .. })
+            });
+        }
+        site.hosts[SOUTH].stop(Signal::TERM);
+        site.restart(SOUTH);
+        site.await_crane_at(SOUTH);
+        site.expect(Some(1), &[1, 3]);
+        assert!(site.command(SOUTH, "desk control desk-0002 crane-0007 --if-free").is_err());
     }
-    site.hosts[SOUTH].stop(Signal::TERM);
-    site.restart(SOUTH);
-    site.await_crane_at(SOUTH);
-    site.expect(Some(1), &[1, 3]);
-    assert!(site.command(SOUTH, "desk control desk-0002 crane-0007 --if-free").is_err());
 }
 
 #[test]
 fn a_rolling_upgrade_needs_no_command_for_a_desk() {
-    let Some(mut site) = Site::start() else { return };
-    site.confirm(NORTH, "drain --console");
-    site.expect(Some(1), &[1, 3]);
-    site.await_list(NORTH, "desk-0001 has no crane");
-    site.hosts[NORTH].stop(Signal::TERM);
-    site.restart(NORTH);
-    site.confirm(NORTH, "take --taken");
-    site.await_crane_at(NORTH);
-    site.expect(Some(1), &[1, 3]);
+    for mut site in Site::each() {
+        site.confirm(NORTH, "drain --console");
+        site.expect(Some(1), &[1, 3]);
+        site.await_list(NORTH, "desk-0003 has no crane");
+        // Any host that hears a direct driver knows what it does.
+        let has = if site.is_direct { "controls crane-0007 for \"Ada\"" } else { "has no crane" };
+        site.await_list(NORTH, &format!("desk-0001 {has}"));
+        site.hosts[NORTH].stop(Signal::TERM);
+        site.restart(NORTH);
+        site.confirm(NORTH, "take --taken");
+        site.await_crane_at(NORTH);
+        site.expect(Some(1), &[1, 3]);
+    }
 }
 
 #[test]
@@ -170,130 +190,196 @@ fn a_plain_take_or_a_release_of_the_crane_ends_its_drive_for_good_and_its_desks_
         &[(SOUTH, "take crane-0007")][..],
         &[(NORTH, "release crane-0007"), (SOUTH, "take crane-0007")],
     ] {
-        let Some(site) = Site::start() else { return };
-        commands.iter().for_each(|it| site.confirm(it.0, it.1));
-        site.expect(None, &[1, 3]);
-        site.confirm(NORTH, "take --taken");
-        site.expect(None, &[1, 3]);
-        site.await_list(NORTH, "desk-0001 watches crane-0007 for \"Ada\"");
+        for site in Site::each() {
+            commands.iter().for_each(|it| site.confirm(it.0, it.1));
+            site.expect(None, &[1, 3]);
+            site.confirm(NORTH, "take --taken");
+            site.expect(None, &[1, 3]);
+            site.await_list(NORTH, "desk-0001 watches crane-0007 for \"Ada\"");
+        }
     }
 }
 
 #[test]
 fn a_crane_that_restarts_at_its_standby_obeys_no_desk_and_keeps_its_watchers() {
-    let Some(mut site) = Site::start() else { return };
-    site.confirm(NORTH, "drain --console");
-    site.expect(Some(1), &[1, 3]);
-    site.crane.stop(Signal::TERM);
-    site.crane = site.fixture.start(&format!("endpoint {CRANE}"));
-    site.expect(None, &[1, 3]);
+    for mut site in Site::each() {
+        site.confirm(NORTH, "drain --console");
+        site.expect(Some(1), &[1, 3]);
+        site.crane.stop(Signal::TERM);
+        site.crane = site.fixture.start(&format!("endpoint {CRANE}"));
+        site.expect(None, &[1, 3]);
+    }
 }
 
 /// The desks still claim their grants, and the only host that knew better is dead.
 #[test]
 fn desks_that_were_released_while_they_stood_still_get_nothing_from_the_next_host() {
-    let Some(site) = Site::start() else { return };
-    site.confirm(NORTH, "desk watch desk-0002 crane-0007");
-    for desk in [1, 3] {
-        site.desks[desk - 1].signal(Signal::STOP);
-        site.confirm(NORTH, &format!("desk release desk-000{desk}"));
+    for site in Site::each() {
+        site.confirm(NORTH, "desk watch desk-0002 crane-0007");
+        for desk in [1, 3] {
+            site.desks[desk - 1].signal(Signal::STOP);
+            site.confirm(NORTH, &format!("desk release desk-000{desk}"));
+        }
+        site.hosts[NORTH].signal(Signal::KILL);
+        thread::sleep(Duration::from_millis(1_200));
+        site.desks.iter().for_each(|it| it.signal(Signal::CONT));
+        site.await_crane_at(SOUTH);
+        site.desks[0].wait_for(|it| matches!(it, Event::Desk { crane: None, .. }));
+        site.expect(None, &[2]);
     }
-    site.hosts[NORTH].signal(Signal::KILL);
-    thread::sleep(Duration::from_millis(1_200));
-    site.desks.iter().for_each(|it| it.signal(Signal::CONT));
-    site.await_crane_at(SOUTH);
-    site.desks[0].wait_for(|it| matches!(it, Event::Desk { crane: None, .. }));
-    site.expect(None, &[2]);
 }
 
 #[test]
 fn a_host_that_wakes_after_a_takeover_brings_back_no_former_driver() {
-    let Some(site) = Site::start() else { return };
-    site.hosts[NORTH].signal(Signal::STOP);
-    site.await_crane_at(SOUTH);
-    site.expect(Some(1), &[1, 3]);
-    site.confirm(SOUTH, "desk control desk-0002 crane-0007");
-    site.hosts[NORTH].signal(Signal::CONT);
-    site.expect(Some(2), &[1, 2, 3]);
-    eventually("the north has it back", || {
-        site.command(NORTH, "take --taken").is_ok()
-            && site.command(NORTH, "desk list").unwrap().contains("0002 controls")
-    });
-    site.expect(Some(2), &[1, 2, 3]);
+    for site in Site::each() {
+        site.hosts[NORTH].signal(Signal::STOP);
+        site.await_crane_at(SOUTH);
+        site.expect(Some(1), &[1, 3]);
+        site.confirm(SOUTH, "desk control desk-0002 crane-0007");
+        site.hosts[NORTH].signal(Signal::CONT);
+        site.expect(Some(2), &[1, 2, 3]);
+        eventually("the north has it back", || {
+            site.command(NORTH, "take --taken").is_ok()
+                && site.command(NORTH, "desk list").unwrap().contains("0002 controls")
+        });
+        site.expect(Some(2), &[1, 2, 3]);
+    }
 }
 
 #[test]
 fn any_host_releases_a_desk_and_only_the_cranes_word_confirms_that() {
     for host in [NORTH, SOUTH] {
-        let Some(site) = Site::start() else { return };
-        site.crane.signal(Signal::STOP);
-        for _ in 0..2 {
-            assert!(
-                site.command(host, "desk release desk-0001")
-                    .unwrap_err()
-                    .contains("has not answered")
-            );
+        for site in Site::each() {
+            site.crane.signal(Signal::STOP);
+            for _ in 0..2 {
+                assert!(
+                    site.command(host, "desk release desk-0001")
+                        .unwrap_err()
+                        .contains("has not answered")
+                );
+            }
+            site.crane.signal(Signal::CONT);
+            site.confirm(host, "desk release desk-0001");
+            site.expect(None, &[3]);
         }
-        site.crane.signal(Signal::CONT);
-        site.confirm(host, "desk release desk-0001");
+    }
+}
+
+/// The south hears the desk, and knows nothing of the commands that wait for the crane.
+#[test]
+fn no_command_of_a_desks_earlier_process_follows_its_release() {
+    for route in in_own_network().into_iter().flat_map(|()| ["host", "direct"]) {
+        let slow = INVENTORY.replace("\"centre\", deadline = \"1s", "\"centre\", deadline = \"4s");
+        let mut site = Site::start_from(&slow.replace("takeover_after = \"1s\"", ""), route);
+        site.relay.signal(Signal::STOP);
+        let stopped_at = Instant::now();
+        site.desks[0].signal(Signal::KILL);
+        site.desks[0].last_events();
+        site.desks[0] = site.fixture.start("endpoint fleet/desks/desk-0001.toml");
+        site.confirm(SOUTH, "desk release desk-0001");
+        assert!(stopped_at.elapsed() > Duration::from_secs(4), "its commands may be waiting");
+        site.relay.signal(Signal::CONT);
         site.expect(None, &[3]);
     }
 }
 
 #[test]
+fn a_host_that_was_cut_off_and_has_dropped_the_crane_from_its_file_ends_no_drive_at_the_next() {
+    for site in Site::each() {
+        let north = site.hosts[NORTH].pid();
+        // A host that gets no answer tries new ports, so only those of the others pass.
+        crate::namespace::run(&format!(
+        "ports=$(ss -Huanp | awk '!/pid={north},/ {{ sub(/.*:/, \"\", $4); print $4 }}' | paste -sd,)
+        nft \"table inet cut {{ chain c {{ type filter hook input priority 0; udp sport != {{ $ports }} drop; }}; }}\""
+    ));
+        site.await_crane_at(SOUTH);
+        site.expect(Some(1), &[1, 3]);
+        let file = site.fixture.read(HOSTS[NORTH]);
+        let others = file.split("[[peer]]").filter(|it| !it.contains("name = \"crane-0007\""));
+        site.fixture.write(HOSTS[NORTH], &Vec::from_iter(others).join("[[peer]]"));
+        assert!(site.hosts[NORTH].reload().unwrap().stopped > 0);
+        crate::namespace::run("nft delete table inet cut");
+        site.await_list(NORTH, "desk-0001 has no crane");
+        site.expect(Some(1), &[1, 3]);
+    }
+}
+
+#[test]
 fn a_repeat_that_the_crane_has_not_answered_changes_no_operator() {
-    let Some(site) = Site::start() else { return };
-    site.crane.signal(Signal::STOP);
-    assert!(site.command(NORTH, "desk control desk-0001 crane-0007 --operator Bob").is_err());
-    site.crane.signal(Signal::CONT);
-    site.await_list(NORTH, "desk-0001 controls crane-0007 for \"Ada\"");
+    for site in Site::each() {
+        site.crane.signal(Signal::STOP);
+        assert!(site.command(NORTH, "desk control desk-0001 crane-0007 --operator Bob").is_err());
+        site.crane.signal(Signal::CONT);
+        site.await_list(NORTH, "desk-0001 controls crane-0007 for \"Ada\"");
+    }
+}
+
+#[test]
+fn a_desk_whose_crane_is_dead_is_listed_once_although_both_hosts_know_that_it_waits() {
+    for mut site in Site::each() {
+        [&site.crane, &site.hosts[NORTH]].iter().for_each(|it| it.signal(Signal::KILL));
+        site.restart(NORTH);
+        let line = "desk-0003 waits for crane-0007";
+        [NORTH, SOUTH].into_iter().for_each(|host| site.await_list(host, line));
+        assert_eq!(site.fixture.run("desk list").matches("desk-0003").count(), 1);
+    }
 }
 
 #[test]
 fn a_crane_whose_driver_has_died_with_its_host_is_free_once_that_desk_is_back() {
-    let Some(mut site) = Site::start() else { return };
-    [&site.hosts[NORTH], &site.desks[0]].iter().for_each(|it| it.signal(Signal::KILL));
-    site.await_list(SOUTH, "desk-0001 may be controlling crane-0007 for \"Ada\", and is not heard");
-    let if_free = "desk control desk-0002 crane-0007 --if-free";
-    eventually("it is not free", || {
-        site.command(SOUTH, if_free).unwrap_err().contains("desk-0001")
-    });
-    site.desks[0] = site.fixture.start("endpoint fleet/desks/desk-0001.toml");
-    site.await_list(SOUTH, "desk-0001 has no crane");
-    site.expect(None, &[3]);
-    site.confirm(SOUTH, if_free);
-    site.expect(Some(2), &[2, 3]);
+    for mut site in Site::each() {
+        [&site.hosts[NORTH], &site.desks[0]].iter().for_each(|it| it.signal(Signal::KILL));
+        site.await_list(
+            SOUTH,
+            "desk-0001 may be controlling crane-0007 for \"Ada\", and is not heard",
+        );
+        let if_free = "desk control desk-0002 crane-0007 --if-free";
+        eventually("it is not free", || {
+            site.command(SOUTH, if_free).unwrap_err().contains("desk-0001")
+        });
+        site.desks[0] = site.fixture.start("endpoint fleet/desks/desk-0001.toml");
+        site.await_list(SOUTH, "desk-0001 has no crane");
+        site.expect(None, &[3]);
+        site.confirm(SOUTH, if_free);
+        site.expect(Some(2), &[2, 3]);
+    }
 }
 
 #[test]
 fn a_drive_ends_at_a_host_whose_file_lets_the_desk_only_watch() {
-    let Some(site) = Site::start() else { return };
-    site.fixture.write(
-        HOSTS[SOUTH],
-        &site.fixture.read(HOSTS[SOUTH]).replace("switched = \"desk\"", "switched = 'watcher'"),
-    );
-    site.hosts[SOUTH].reload().unwrap();
-    site.confirm(NORTH, "drain --console");
-    site.expect(None, &[1, 3]);
-    site.confirm(NORTH, "take --taken");
-    site.expect(None, &[1, 3]);
+    for site in Site::each() {
+        site.fixture.write(
+            HOSTS[SOUTH],
+            &site
+                .fixture
+                .read(HOSTS[SOUTH])
+                .replace("switched = \"desk\"", "switched = 'watcher'")
+                .replace("direct = true", ""),
+        );
+        site.hosts[SOUTH].reload().unwrap();
+        site.confirm(NORTH, "drain --console");
+        site.expect(None, &[1, 3]);
+        site.confirm(NORTH, "take --taken");
+        site.expect(None, &[1, 3]);
+    }
 }
 
 #[test]
 fn a_drive_ends_when_the_crane_no_longer_lists_the_host_that_has_granted_it() {
-    let Some(site) = Site::start() else { return };
-    site.confirm(NORTH, "drain --console");
-    site.expect(Some(1), &[1, 3]);
-    let file = site.fixture.read(CRANE);
-    let others = Vec::from_iter(file.lines().filter(|it| !it.contains("north-1"))).join("\n");
-    site.fixture.write(
-        CRANE,
-        &others.replace(
-            "south-1\",",
-            if file.contains("number") { "south-1\"," } else { "south-1\", number = 1," },
-        ),
-    );
-    assert_eq!(site.crane.reload().unwrap().stopped, 0);
-    site.expect(None, &[1, 3]);
-    site.await_list(SOUTH, "desk-0001 watches crane-0007 for \"Ada\"");
+    for site in Site::each() {
+        site.confirm(NORTH, "drain --console");
+        site.expect(Some(1), &[1, 3]);
+        let file = site.fixture.read(CRANE);
+        let others = Vec::from_iter(file.lines().filter(|it| !it.contains("north-1"))).join("\n");
+        site.fixture.write(
+            CRANE,
+            &others.replace(
+                "south-1\",",
+                if file.contains("number") { "south-1\"," } else { "south-1\", number = 1," },
+            ),
+        );
+        assert_eq!(site.crane.reload().unwrap().stopped, 0);
+        site.expect(None, &[1, 3]);
+        site.await_list(SOUTH, "desk-0001 watches crane-0007 for \"Ada\"");
+    }
 }

@@ -3,6 +3,7 @@
 mod assignments;
 mod certificates;
 mod control;
+mod counts;
 mod delays;
 mod desks;
 mod endings;
@@ -135,9 +136,13 @@ fn as_client(client: &str, port: u16) -> String {
 
 /// Returns the name of its Unix socket, once all its threads have stopped.
 pub fn pause(service: &Service) -> String {
+    let name = socket_name(service);
+    service.signal(Signal::STOP);
+    name
+}
+
+fn socket_name(service: &Service) -> String {
     let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
     let prefix = format!("hawser/{}-", service.pid());
-    let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();
-    service.signal(Signal::STOP);
-    name.to_owned()
+    sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap().to_owned()
 }

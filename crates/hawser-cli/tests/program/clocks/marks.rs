@@ -242,8 +242,7 @@ fn the_last_messages_of_a_clean_epoch_are_checked_although_the_next_has_begun() 
         let mut pair = Pair::new(adapter, "checked = true");
         pair.deliver(10);
         pair.fixture.edit("console.toml", "5s", "6s");
-        pair.console.reload().unwrap();
-        pair.console.wait_for(|it| matches!(it, Logged::NewEpoch { .. }));
+        pair.console.reload_until(|it| matches!(it, Logged::NewEpoch { .. }));
         eventually("they are checked", || pair.read().checked == 10);
     }
 }

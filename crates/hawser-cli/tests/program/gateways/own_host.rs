@@ -112,6 +112,20 @@ fn the_last_messages_count_as_received_while_the_socket_has_them_although_others
     }
 }
 
+#[test]
+fn a_message_in_doubt_does_not_keep_the_later_ones_from_counting_as_received() {
+    let Some(()) = network().filter(|()| is_permitted(shell(DROP_OTHERS))) else { return };
+    let noise = crate::direct::keep_sending("127.0.0.1:9".parse().unwrap());
+    let reader = UdpSocket::bind("127.0.0.1:502").unwrap();
+    let ends = Ends::towards(ONE_WAY, "127.0.0.1:502", "5s");
+    ends.send(0, 8);
+    reader.recv(&mut [0; 8]).unwrap();
+    let before = ends.received_of(1);
+    drop(noise);
+    ends.send_slowly(1..21);
+    assert_eq!(ends.received_of(21), before + 20);
+}
+
 /// The reader takes each datagram before the gateway can see it, and the host drops something during most sends.
 #[test]
 fn a_flood_at_the_firewall_does_not_make_a_quick_readers_messages_late() {

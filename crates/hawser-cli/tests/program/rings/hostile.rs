@@ -40,7 +40,8 @@ impl Raw {
 
     fn hello(pair: &Pair, role: Role, version: u32, bell: OwnedFd) -> (Self, Reply) {
         let socket = Self::connect(pair, role);
-        socket::send(&socket, &Request::Hello { version }, &[bell.as_fd()]).unwrap();
+        socket::send(&socket, &Request::Hello { version, takes_any_size: true }, &[bell.as_fd()])
+            .unwrap();
         let reply = socket::recv(&socket).unwrap().0;
         (Self { socket, files: vec![bell.into()] }, reply)
     }
@@ -182,7 +183,12 @@ fn an_application_that_reads_no_answers_keeps_few_descriptors_in_flight() {
     let leave_one = || {
         let socket = Raw::connect(&pair, CONSOLE);
         let bell = Bell::create().unwrap().1;
-        socket::send(&socket, &Request::Hello { version: VERSION }, &[bell.as_fd()]).ok()?;
+        socket::send(
+            &socket,
+            &Request::Hello { version: VERSION, takes_any_size: true },
+            &[bell.as_fd()],
+        )
+        .ok()?;
         socket::recv(&socket).ok().filter(|it| matches!(it.0, Reply::Welcome { .. }))?;
         socket::send(&socket, &Raw::request_for(CONSOLE, "video"), &[]).unwrap();
         Some(Raw { socket, files: Vec::new() }).inspect(Raw::wait_for_the_end)

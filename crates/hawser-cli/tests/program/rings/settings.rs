@@ -115,7 +115,7 @@ fn the_restart_of_a_stream_that_a_reload_has_replaced_leaves_its_successor_alone
             Reply::Attached
         )
     };
-    ask(Request::Hello { version: socket::VERSION }, &[bell.as_fd()]);
+    ask(Request::Hello { version: socket::VERSION, takes_any_size: false }, &[bell.as_fd()]);
     pair.sender("video").1.stream().close();
     assert!(attaches());
 

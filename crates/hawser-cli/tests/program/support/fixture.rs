@@ -83,9 +83,25 @@ impl Fixture {
     }
 
     pub fn edit(&self, name: &str, from: &str, to: &str) {
+        let mut text = self.read(name);
+        let at = self.find(name, from);
+        text.replace_range(at..at + from.len(), to);
+        self.write(name, &text);
+    }
+
+    /// The first place of `wanted` in a file. A random key or token comes last, since one in a hundred holds `5s`.
+    pub fn find(&self, name: &str, wanted: &str) -> usize {
+        const KEY_LEN: usize = 43;
         let text = self.read(name);
-        assert!(text.contains(from), "{name} has no `{from}`");
-        self.write(name, &text.replacen(from, to, 1));
+        let is_base64 = |it: &u8| it.is_ascii_alphanumeric() || b"+/".contains(it);
+        let is_in_key = |&at: &usize| {
+            let (before, after) = text.as_bytes().split_at(at);
+            let run = before.iter().rev().copied().take_while(is_base64).count()
+                + after.iter().copied().take_while(is_base64).count();
+            run >= KEY_LEN && wanted.as_bytes().iter().all(is_base64)
+        };
+        let first = text.match_indices(wanted).map(|it| it.0).min_by_key(is_in_key);
+        first.unwrap_or_else(|| panic!("{name} has no `{wanted}`"))
     }
 
     pub fn mode(&self, name: &str) -> u32 {
@@ -174,6 +190,14 @@ impl Service {
             Event::ReloadFailed { message } => Err(message),
             _ => unreachable!(),
         }
+    }
+
+    /// The same, and waits for an event that the reload causes. That may come before the reload's own line.
+    pub fn reload_until(&self, wanted: impl Fn(&Event) -> bool) {
+        let is_reloaded = |it: &Event| matches!(it, Event::Reloaded(_));
+        self.signal(Signal::HUP);
+        let first = self.wait_for(|it| is_reloaded(it) || wanted(it));
+        self.wait_for(|it| if is_reloaded(&first) { wanted(it) } else { is_reloaded(it) });
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -1,10 +1,10 @@
 //! Multicast and broadcast in an IP tunnel.
 
 use std::net::UdpSocket;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_daemon::log::Event;
-use hawser_testkit::eventually;
+use hawser_testkit::{TIMEOUT, eventually};
 
 use super::{Tunnel, may_make_devices, on, pings, reaches};
 use crate::namespace::{run, within};
@@ -72,7 +72,14 @@ fn a_burst_for_a_group_is_not_kept_once_for_each_peer() {
     source.set_broadcast(true).unwrap();
     (0..4_000).for_each(|_| _ = source.send_to(&[0; 1_000], "10.88.0.255:7400").unwrap());
     // The device has one queue, so this follows the burst.
-    reaches("centre", "10.88.0.2");
+    // To copy the burst takes seconds of a core, and the time that the worker waits for one does not count.
+    let waits =
+        format!("cut -d' ' -f2 /proc/{}/task/*/schedstat | sort -n | tail -1", centre.pid());
+    let waited = || Duration::from_nanos(run(&waits).trim().parse().unwrap());
+    let give_up = Instant::now() + TIMEOUT - waited();
+    while !pings("centre", "10.88.0.2") {
+        assert!(Instant::now() < give_up + waited(), "the burst still holds up the tunnel");
+    }
     let grown = peak_megabytes() - before;
     assert!(grown < 100, "{grown} MB");
 }

@@ -1,6 +1,7 @@
 //! The IP and Ethernet tunnel, between network namespaces, from the files of `hawser init --tunnel`.
 
 mod control;
+mod desks;
 mod drops;
 mod fleet;
 mod groups;

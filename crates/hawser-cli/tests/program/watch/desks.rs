@@ -26,6 +26,7 @@ desks = [{ numbers = "1-2", may = "control", address = "127.0.0.1:7409", port_st
 name = "video"
 from = "crane"
 deadline = "5s"
+silent_after = "3s"
 crane_gateway = "127.0.0.1:7300"
 desk_gateway = "127.0.0.1:7400"
 
@@ -50,7 +51,7 @@ struct Port {
     desks: [Service; 2],
     /// The first desk's.
     player: Option<Background>,
-    _camera: Background,
+    camera: Option<Background>,
     others: [Service; 3],
     fixture: Fixture,
 }
@@ -58,9 +59,13 @@ struct Port {
 impl Port {
     /// The first desk controls the first host's crane, and has had a picture.
     fn start() -> Option<Self> {
+        Self::of(INVENTORY)
+    }
+
+    fn of(inventory: &str) -> Option<Self> {
         in_own_network()?;
         let fixture = Fixture::new();
-        fixture.write("inventory.toml", INVENTORY);
+        fixture.write("inventory.toml", inventory);
         fixture.run("fleet inventory.toml --out fleet");
         let start = |file: String| fixture.start(&format!("endpoint fleet/{file}.toml"));
         let (relay, crane) = (fixture.start("relay fleet/relays/a-1.toml"), |it| {
@@ -72,10 +77,10 @@ impl Port {
             hosts: [1, 2].map(|it| start(format!("centres/north/north-{it}"))),
             desks: [1, 2].map(|it| start(format!("desks/desk-000{it}"))),
             player: Some(application("127.0.0.1:7410")),
-            _camera: Background::repeat(move || {
+            camera: Some(Background::repeat(move || {
                 camera.send_to(b"picture", "127.0.2.1:7300").unwrap();
                 thread::sleep(Duration::from_millis(10));
-            }),
+            })),
             fixture,
         };
         port.confirm(&format!("take {CRANE}"), 0);
@@ -101,6 +106,20 @@ impl Port {
         eventually("the row says so", || self.row(host).contains("desk gets nothing"));
         let before = peer(host, CRANE).seconds.unavailable;
         eventually("it is unavailable", || peer(host, CRANE).seconds.unavailable > before + 1.5);
+    }
+
+    /// Until the view of the whole port has this row for the crane, and this exit code.
+    fn expect_view(&self, words: &str, code: i32) {
+        let mut last = String::new();
+        eventually(words, || {
+            let output = self.fixture.command("status --fleet fleet --crane 1").output().unwrap();
+            let text = String::from_utf8(output.stdout).unwrap();
+            let text = Vec::from_iter(text.split_whitespace()).join(" ");
+            if text != std::mem::replace(&mut last, text.clone()) {
+                println!("{text}");
+            }
+            text.contains(&format!("{CRANE} {words}")) && output.status.code() == Some(code)
+        });
     }
 
     fn expect_good(&self, host: &str) {
@@ -153,6 +172,82 @@ fn a_crane_is_not_good_while_its_desk_or_its_player_is_dead() {
     port.expect_desk_gets_nothing(NORTH_1);
 }
 
+/// With one path, a crane is always exposed.
+#[test]
+fn the_ports_view_has_a_dead_player_a_silent_desk_and_a_camera_that_dies_with_no_desk() {
+    let Some(mut port) = Port::start() else { return };
+    port.expect_view("desk-0001 - ok ok exposed", 4);
+    port.player = None;
+    port.expect_view("desk-0001 - black ok video: no listener", 1);
+    port.desks[0].signal(Signal::STOP);
+    port.expect_view("desk-0001 - unknown unknown desk does not answer", 1);
+    port.desks[0].signal(Signal::CONT);
+    port.confirm("desk release desk-0001", 0);
+    port.camera = None;
+    port.expect_view("- - down - video silent", 1);
+    port.hosts.iter().for_each(|it| it.signal(Signal::KILL));
+    port.expect_view("- - unknown - host does not answer", 3);
+    port.desks.iter().for_each(|it| it.signal(Signal::KILL));
+    port.fixture.refuses("explain --fleet fleet", &["no machine answers"]);
+    let told =
+        || port.fixture.command("explain 1 --fleet fleet --lines 0").output().unwrap().stderr;
+    eventually("it counts what it leaves out", || {
+        String::from_utf8_lossy(&told()).contains("left out")
+    });
+    port.fixture.write("none.json", "[]");
+    port.fixture.refuses("status --fleet none.json", &["lists no machine"]);
+    port.fixture.refuses("status --fleet fleet --crane 3", &["no crane `3`"]);
+    port.fixture.refuses("desk control 1 1 --fleet fleet", &["--cert"]);
+}
+
+#[test]
+fn a_direct_driver_has_no_trouble_with_the_streams_that_its_cranes_model_lacks() {
+    let of_the_second_crane = r#"
+        [[stream]]
+        name = "boom"
+        from = "crane"
+        crane_gateway = "127.0.0.1:7304"
+        desk_gateway = "127.0.0.1:7404"
+
+        [[stream]]
+        name = "horn"
+        from = "centre"
+        crane_gateway = "127.0.0.1:7306"
+        desk_gateway = "127.0.0.1:7406"
+
+        [model.quay]
+        cranes = "2"
+        with = ["boom", "horn"]
+    "#;
+    let inventory =
+        INVENTORY.replace("port_step", "route = \"direct\", port_step") + of_the_second_crane;
+    let Some(port) = Port::of(&inventory) else { return };
+    // A stream that does not open has 3 s for that.
+    eventually("the drive has lasted", || peer(DESK_1, ".drive").seconds.good > 3.0);
+    port.expect_view("desk-0001 - ok ok exposed", 4);
+    assert!(status(DESK_1).diagnoses.iter().all(|it| it.fault != Fault::Unmatched));
+    let again = format!("desk control desk-0001 {CRANE} --pid {}", port.hosts[0].pid());
+    eventually("the answer names the route", || {
+        port.fixture.command(&again).output().unwrap().stdout.ends_with(b" directly\n")
+    });
+}
+
+/// Otherwise the last run would seem to have lived on, and its crash would read as a stall.
+#[test]
+fn a_hosts_history_has_its_start_before_the_gaps_that_begin_with_that() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = Fixture::new();
+    fixture.write("inventory.toml", INVENTORY);
+    fixture.run("fleet inventory.toml --out fleet");
+    let _host = fixture.start("endpoint fleet/centres/north/north-2.toml");
+    let mut page = String::new();
+    eventually("it has a gap", || {
+        page = NORTH_2.parse::<Target>().unwrap().get("/history").unwrap_or_default();
+        page.contains("incident")
+    });
+    assert!(page.find("started").unwrap() < page.find("incident").unwrap(), "{page}");
+}
+
 #[test]
 fn a_desk_and_a_host_that_share_no_crane_raise_no_alert_at_each_others_outage() {
     let Some(port) = Port::start() else { return };
@@ -199,21 +294,24 @@ fn a_cranes_row_is_its_controllers_with_the_misses_that_its_former_host_remember
 fn a_change_of_desks_is_no_miss_at_the_crane_or_at_the_desk() {
     let Some(port) = Port::start() else { return };
     let joystick = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let _plc = application("127.0.2.1:7302");
-    let _commands = Background::repeat(move || {
-        joystick.send_to(b"left", "127.0.0.1:7412").unwrap();
-        thread::sleep(Duration::from_millis(10));
-    });
-    let ends = ["127.0.2.1:9740", DESK_1];
-    eventually("it is obeyed", || status(ends[0]).messages.received > 50);
-    port.confirm("desk watch desk-0001 crane-0002", 1);
+    let plc = UdpSocket::bind("127.0.2.1:7302").unwrap();
+    plc.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    // Only the last 150 ms are named, so a change that starts slowly names nothing.
     eventually("the last messages are named", || {
-        ends.iter().all(|it| status(it).messages.late > 0)
+        port.confirm(&format!("desk control desk-0001 {CRANE}"), 0);
+        // No command is on its way at the change, since that would be cut off.
+        for _ in 0..50 {
+            thread::sleep(Duration::from_millis(10));
+            joystick.send_to(b"left", "127.0.0.1:7412").unwrap();
+            plc.recv(&mut [0; 16]).unwrap();
+        }
+        port.confirm("desk watch desk-0001 crane-0002", 1);
+        thread::sleep(Duration::from_millis(500));
+        let ends = ["127.0.2.1:9740", DESK_1].map(status);
+        for end in &ends {
+            let missed: u64 = end.peers.iter().map(|it| it.lost).sum();
+            assert_eq!((missed, end.messages.lost), (0, 0), "{:?}", end.peers);
+        }
+        ends.iter().all(|it| it.messages.late > 0)
     });
-    thread::sleep(Duration::from_millis(500));
-    for end in ends.map(status) {
-        // The change can cut off a message that is on its way. That one has its number, and is a true miss.
-        let missed: u64 = end.peers.iter().map(|it| it.lost).sum();
-        assert!(missed == end.messages.lost && missed <= 1, "{:?}", end.peers);
-    }
 }

@@ -113,10 +113,6 @@ impl Inflow {
         self.source.iter().for_each(|it| it.memory.word(Word::Replaced).store(1, SeqCst));
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.is_closed
-    }
-
     pub fn is_leaving(&self) -> bool {
         self.source.as_ref().is_some_and(|it| it.leaving.is_some())
     }
@@ -129,6 +125,7 @@ impl Inflow {
     pub fn note_messages(&mut self, empty_at: Time) {
         if let Some(source) = &mut self.source {
             source.empty_at.get_or_insert(empty_at);
+            source.inlet.prefetch();
         }
     }
 

@@ -37,12 +37,12 @@ use std::sync::{Arc, mpsc};
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::ring::{PeerReaders, SpellReaders};
 use hawser::runtime::backlog::StreamEvent;
-use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, Spell, StreamKey, Watcher};
+use hawser::runtime::{Adapter, Bond, PeerKey, SendStream, Spell, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
 use hawser_proto::{
-    Checked, ConnectionEvent, Console, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
+    Checked, ConnectionEvent, Console, Epoch, Event, Footprint, Seq, Time, TimeDelta, Undelivered,
 };
 use rustc_hash::FxHashMap;
 
@@ -90,9 +90,6 @@ struct Entry {
     /// What its counters had when they were last read.
     counted: Cell<Failures>,
 }
-
-/// What goes to another worker.
-type Packing = (Option<PeerReaders>, Vec<(StreamKey, Entry)>);
 
 impl RingAdapter {
     fn new(
@@ -240,30 +237,6 @@ impl Adapter for RingAdapter {
         self.peers.remove(&key);
     }
 
-    fn can_move(&self, _: bool) -> bool {
-        true
-    }
-
-    fn pack(&mut self, peer: PeerKey, streams: &[StreamKey], _: Watcher<'_>) -> Luggage {
-        let streams = streams.iter().map(|&key| (key, self.take_out(key))).collect();
-        Box::<Packing>::new((self.peers.remove(&peer), streams))
-    }
-
-    fn unpack(&mut self, peer: PeerKey, luggage: Luggage, _: Watcher<'_>) {
-        let (readers, streams) = *luggage.downcast::<Packing>().expect("it is this adapter's");
-        self.peers.extend(readers.map(|it| (peer, it)));
-        for (old, entry) in streams {
-            let key = old.with_peer(peer);
-            *entry.place.location.lock() = Some((self.mailbox.clone(), key));
-            if let Some(inflow) = &entry.inflow {
-                self.closing.extend(inflow.is_closed().then_some(key));
-                entry.outflow.alert();
-                self.unbound.push(key);
-            }
-            self.streams.insert(key, entry);
-        }
-    }
-
     fn add_stream(
         &mut self,
         key: StreamKey,
@@ -284,6 +257,7 @@ impl Adapter for RingAdapter {
         let place = Arc::new(Place {
             name,
             stream: stream.clone(),
+            rate: peer.config.paths.iter().map(|it| it.rate).max().unwrap_or_default(),
             location: location.into(),
             inherited: Default::default(),
         });
@@ -391,6 +365,14 @@ impl Adapter for RingAdapter {
         }
     }
 
+    fn note_footprint(&self, key: StreamKey, footprint: &mut Footprint) {
+        if let Some((key, entry)) = self.streams.get_key_value(&key) {
+            footprint.add(key);
+            footprint.add(&entry.inflow);
+            entry.outflow.note_footprint(footprint);
+        }
+    }
+
     fn handle_controller(&mut self, key: StreamKey, console: Console, name: &str) {
         self.entry(key).outflow.name_next_controller(name);
         self.handle_event(key, Event::Connection(ConnectionEvent::Controller(Some(console))));
@@ -402,6 +384,10 @@ impl Adapter for RingAdapter {
 
     fn settle(&mut self, key: StreamKey, now: Time) {
         self.entry(key).outflow.settle(now);
+    }
+
+    fn may_flush_later(&self) -> bool {
+        true
     }
 
     fn flush(&mut self) {

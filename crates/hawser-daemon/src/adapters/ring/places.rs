@@ -10,6 +10,7 @@ use hawser::ring::{Bell, SpellWord, StreamMemory};
 use hawser::runtime::StreamKey;
 use hawser::stats::Failures;
 use hawser_io::Waker;
+use hawser_proto::Rate;
 use parking_lot::Mutex;
 
 use super::ended::EndedRings;
@@ -35,6 +36,8 @@ pub(super) struct Places {
 pub(super) struct Place {
     pub name: Name,
     pub stream: StreamSettings,
+    /// That of its fastest path, when it started.
+    pub rate: Rate,
     /// Its worker, which may change, and its key there. There is none once it has ended.
     pub location: Mutex<Option<(Arc<Mailbox>, StreamKey)>>,
     /// How many messages of its predecessors were lost, and late, after their end.

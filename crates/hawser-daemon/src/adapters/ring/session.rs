@@ -19,7 +19,7 @@ use hawser::ring::socket::{
     self, CHANGES_SLOT, ListedPeer, ListedStream, MOST_AT_ONCE, Reply, Request, VERSION,
 };
 use hawser::ring::{Bell, MOST_SLOTS, SpellTable, SpellWord, StreamMemory, Word};
-use hawser_proto::TimeDelta;
+use hawser_proto::Rate;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 use rustix::net::Shutdown;
 
@@ -43,6 +43,8 @@ pub(super) struct Session {
     pub id: u64,
     pub socket: Arc<OwnedFd>,
     pub bell: Bell,
+    /// See [`Request::Hello`].
+    pub takes_any_size: bool,
 }
 
 struct Server<'a> {
@@ -112,7 +114,7 @@ impl Session {
 
     fn greet(socket: &Arc<OwnedFd>, uid: u32, marks: &Marks) -> io::Result<Self> {
         static IDS: AtomicU64 = AtomicU64::new(MAILBOX + 1);
-        let (Request::Hello { version }, files) = socket::recv(socket)? else {
+        let (Request::Hello { version, takes_any_size }, files) = socket::recv(socket)? else {
             return Err(io::Error::other("the first request must be `hello`"));
         };
         if version != VERSION {
@@ -127,7 +129,7 @@ impl Session {
         let (clock_offset, run) = (hawser_io::time_namespace_offset(), marks.run.clone());
         let welcome = Reply::Welcome { now: hawser_io::now(), clock_offset, run };
         socket::send(socket, &welcome, locks.as_ref().map(AsFd::as_fd).as_slice())?;
-        Ok(Self { id: IDS.fetch_add(1, Relaxed), socket: socket.clone(), bell })
+        Ok(Self { id: IDS.fetch_add(1, Relaxed), socket: socket.clone(), bell, takes_any_size })
     }
 
     fn has_unread(&self) -> bool {
@@ -325,8 +327,8 @@ impl Server<'_> {
             return Err(ErrorKind::InvalidInput.into());
         }
         let direction = if stream.sends { Direction::Send } else { Direction::Receive };
-        let (memory, file) =
-            StreamMemory::create(direction, TimeDelta::from_nanos(stream.deadline_ns))?;
+        let rate = if self.session.takes_any_size { place.rate } else { Rate(0) };
+        let (memory, file) = StreamMemory::create(direction, place.stream.deadline, rate)?;
         let spell = self.spells.get(&name.0).cloned().unwrap_or_default();
         Ok((place, Attachment { session: self.session.clone(), slot, memory, spell }, file))
     }

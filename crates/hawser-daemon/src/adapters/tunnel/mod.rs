@@ -4,10 +4,12 @@
 //! peer is taken only if its source address would choose that same peer. WireGuard calls this cryptokey
 //! routing.
 //!
-//! This file has the device and what all workers share. [`adapter`] is one worker's part.
+//! This file has the device and what all workers share. [`adapter`] is one worker's part. [`desks`] is another
+//! tunnel, from a desk to whichever crane it controls.
 
 mod adapter;
 mod carrier;
+mod desks;
 mod fast_open;
 mod flows;
 mod guard;
@@ -34,6 +36,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::adapter::TunnelAdapter;
+pub(crate) use self::desks::{DeskTunnel, DeskTunnelAdapter};
 use self::guard::Rules;
 use self::memory::Memories;
 use self::packet::Headers;

@@ -21,16 +21,25 @@ pub(super) enum Reason {
     NoPeer,
     NoControl,
     Reset,
+    /// These are of the desks' tunnel.
+    NoCrane,
+    Ended,
+    NoForward,
+    NotOfDesk,
 }
 
 /// The words for each [`Reason`], in its order.
-const WORDS: [&str; 6] = [
+const WORDS: [&str; 10] = [
     "the queue of the tunnel's device was full",
     "the tunnel's queue for a worker thread was full",
     "the tunnel's stream for them was not open",
     "no peer of the tunnel has their destination among its `allowed` addresses",
     "they may have been written while this console had no control",
     "their connections were reset, since they were not opened under the present control; UDP needs a new socket, or its port in `keep_udp`",
+    "they are for the desks' tunnel, and this desk controls no crane",
+    "their flows in the desks' tunnel were not opened by the desk under its present control; UDP needs a new socket, or its port in `keep_udp`",
+    "no `forward` of the desks' tunnel has their port",
+    "their source is not the desk's own address in the desks' tunnel",
 ];
 
 /// The device's own counter of drops, which all workers share.

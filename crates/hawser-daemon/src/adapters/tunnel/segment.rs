@@ -12,6 +12,7 @@ use super::carrier::{Carried, carry};
 
 const ESP: IpNumber = IpNumber(50);
 const L2TP: IpNumber = IpNumber(115);
+pub(super) const ECHO: u8 = 8;
 const HOP_LIMIT: u8 = 64;
 /// The bytes of a packet that an ICMP error quotes. See RFC 1812, section 4.3.2.3.
 const QUOTED: usize = 548;
@@ -63,6 +64,11 @@ impl<'a> Segment<'a> {
             segment.carrier = carrier;
         }
         ports(segment.protocol, bytes).map(|_| segment)
+    }
+
+    /// An IP packet of any protocol, whatever that carries.
+    pub fn parse_plain(packet: &'a [u8]) -> Option<Self> {
+        Some(Self::parse_outermost(&slice(Layer::Ip, packet)?, packet)?.0)
     }
 
     /// Also returns what follows the IP header.
@@ -133,10 +139,7 @@ impl<'a> Segment<'a> {
     /// the ICMP error of a host that has no such socket.
     pub fn reset_for_source(&self) -> Vec<u8> {
         let (mut packet, [destination, source]) = self.start(Way::Back);
-        if let Some((header, len)) = &self.tcp {
-            let len = *len as u32 + u32::from(header.syn()) + u32::from(header.fin());
-            let numbers =
-                [header.acknowledgment_number(), header.sequence_number().wrapping_add(len)];
+        if let Some(numbers) = self.reset_numbers() {
             return self.wrap(append_reset(packet, [destination, source], numbers), Way::Back);
         }
         let ip = ip_header([destination, source]);
@@ -150,7 +153,20 @@ impl<'a> Segment<'a> {
         self.wrap(packet, Way::Back)
     }
 
-    /// The same for its destination, if it is TCP. It goes in the segment's place.
+    /// The sequence number and the acknowledgment number of that reset.
+    pub fn reset_numbers(&self) -> Option<[u32; 2]> {
+        let (header, len) = self.tcp.as_ref()?;
+        let len = *len as u32 + u32::from(header.syn()) + u32::from(header.fin());
+        Some([header.acknowledgment_number(), header.sequence_number().wrapping_add(len)])
+    }
+
+    /// Whether it is no reset or error itself, which two ends could answer for ever.
+    pub fn may_be_reset(&self) -> bool {
+        let is_error = self.protocol == IpNumber::ICMP && self.ip_packet.get(20) != Some(&ECHO);
+        !is_error && self.tcp.as_ref().is_none_or(|it| !it.0.rst())
+    }
+
+    /// A reset for its destination, if it is TCP. It goes in the segment's place.
     pub fn reset_for_destination(&self) -> Option<Vec<u8>> {
         let (header, _) = self.tcp.as_ref()?;
         let numbers = [header.sequence_number(), header.acknowledgment_number()];
@@ -219,6 +235,11 @@ fn ip_header([from, to]: [SocketAddr; 2]) -> PacketBuilderStep<IpHeaders> {
         }
         _ => unreachable!("both are from one header"),
     }
+}
+
+/// An IP packet, from the first of these ends to the second.
+pub(super) fn tcp_reset(ends: [SocketAddr; 2], numbers: [u32; 2]) -> Vec<u8> {
+    append_reset(Vec::new(), ends, numbers)
 }
 
 fn append_reset(mut packet: Vec<u8>, ends: [SocketAddr; 2], [seq, ack]: [u32; 2]) -> Vec<u8> {

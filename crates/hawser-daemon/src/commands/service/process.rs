@@ -19,6 +19,9 @@ use crate::log::Changes;
 use crate::log::Event;
 use crate::monitor::{Reload, Reloads};
 
+/// How often the service looks for parts of its heap that fill a huge page.
+const COLLAPSE_EVERY: Duration = Duration::from_secs(1);
+
 /// The signals, caught.
 pub struct Signals {
     /// SIGTERM and SIGINT.
@@ -68,6 +71,14 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> anyhow::Result
 /// Tells systemd that the service is up. If it keeps a watchdog, the service is restarted when `ping` does not return.
 pub fn ready(ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static) -> anyhow::Result<()> {
     super::watchdog::start(ping)?;
+    if let Some(mut pages) = hawser_io::HugePages::new() {
+        spawn("huge pages", move || {
+            loop {
+                thread::sleep(COLLAPSE_EVERY);
+                pages.collapse();
+            }
+        })?;
+    }
     notify(&[NotifyState::Ready, NotifyState::Status("running")]);
     Ok(())
 }

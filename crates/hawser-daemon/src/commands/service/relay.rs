@@ -44,8 +44,11 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     set_file_in_force(settings.file_hash, lineage.clone());
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
-    let hooks =
-        Hooks { logger: Some(log.logger.clone()), reloads: Some(ask_to_reload), switchboard: None };
+    let hooks = Hooks {
+        logger: Some(log.logger.clone()),
+        reloads: Some(ask_to_reload),
+        ..Hooks::default()
+    };
     let monitor =
         Monitor::of_relay_with(&relay, hooks).with_context(|| config.display().to_string())?;
     last_run::save(&config, lineage.as_ref());

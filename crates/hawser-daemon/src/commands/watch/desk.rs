@@ -8,10 +8,11 @@ use std::{io, thread};
 use anyhow::{Context, anyhow, bail, ensure};
 use hawser::config::text::check_name;
 
+use super::port::{self, Port};
 use super::remote::Remote;
 use crate::monitor::{Assign, Cranes, Target};
-use crate::outln;
 use crate::switchboard::{DeskState, Mode};
+use crate::{errln, outln};
 
 /// Once a host has said that it has the crane, the others get this long to say so too.
 const OTHERS_WAIT: Duration = Duration::from_millis(150);
@@ -20,13 +21,13 @@ const SETTLES_WITHIN: Duration = Duration::from_millis(700);
 
 /// List the desks, give one a crane, or release it
 ///
-/// Run it on a host of the centre, as root or as the endpoint's user, or give --host for each. Of several hosts it
-/// commands the one that has the crane. See docs/desks.md.
+/// Run it on a host of the centre, as root or as the endpoint's user, or give --fleet, or --host for each. Of several
+/// hosts it commands the one that has the crane. See docs/desks.md.
 #[derive(clap::Args)]
 pub struct Args {
     /// What to do
     action: Action,
-    /// The desk's `name` in the host's file
+    /// The desk's `name` in the host's file. With --fleet, its number will do
     #[arg(required_if_eq_any = [("action", "control"), ("action", "watch"), ("action", "release")])]
     desk: Option<String>,
     /// The crane's
@@ -39,8 +40,12 @@ pub struct Args {
     #[arg(long, value_name = "TEXT")]
     operator: Option<String>,
     /// The endpoint's process id; needed only if its user is not yours, root or `hawser`
-    #[arg(long, conflicts_with = "hosts")]
+    #[arg(long, conflicts_with_all = ["hosts", "fleet"])]
     pid: Option<u32>,
+    #[command(flatten)]
+    options: port::Options,
+    #[arg(skip)]
+    port: Option<Port>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -64,7 +69,12 @@ struct Host {
     cranes: Cranes,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    args.port = args.options.open(&args.remote)?;
+    if let Some(port) = &args.port {
+        args.desk = args.desk.map(|it| port.desk(&it)).transpose()?.map(|it| it.name.clone());
+        args.crane = args.crane.map(|it| port.crane(&it)).transpose()?.map(|it| it.name.clone());
+    }
     for name in args.desk.iter().chain(&args.crane) {
         check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
     }
@@ -118,6 +128,12 @@ impl Args {
                 commands.into_iter().map(|it| it.join().expect("a panic has been printed already")),
             )
         });
+        // In a large port some host is always away, and a host that hears the desk has the last word.
+        if self.port.is_some()
+            && outcomes.iter().any(|it| it.0.as_ref().is_ok_and(|it| it.connected))
+        {
+            errors.drain(..).for_each(|it| errln!("warning: {it}"));
+        }
         for (outcome, Host { target, desks, .. }) in outcomes {
             match outcome {
                 Ok(state) => released = Some(state),
@@ -137,11 +153,14 @@ impl Args {
     fn list(&self) -> anyhow::Result<()> {
         let mut errors = Vec::new();
         let mut desks = Vec::from_iter(self.hosts(&mut errors)?.flat_map(|it| it.desks));
-        desks
-            .sort_by_key(|it| (it.name.clone(), it.crane.is_none(), it.unconfirmed, !it.connected));
+        desks.sort_by_key(|it| {
+            (it.name.clone(), it.crane.is_none(), it.unconfirmed, it.waiting, !it.connected)
+        });
         desks.dedup_by(|later, first| {
             later.name == first.name
-                && (later.crane.is_none() || later.unconfirmed && !first.unconfirmed)
+                && (later.crane.is_none()
+                    || later.crane == first.crane
+                    || later.unconfirmed && !first.unconfirmed)
         });
         desks.iter().try_for_each(print)?;
         errors.extend(desks.is_empty().then(|| "no host that answers has such a desk".to_owned()));
@@ -151,7 +170,8 @@ impl Args {
 
     /// Those that have the desk, in the order of their answers, so that a host that is paused holds up no other.
     fn hosts(&self, errors: &mut Vec<String>) -> anyhow::Result<impl Iterator<Item = Host>> {
-        let mut targets = self.remote.targets()?;
+        let mut targets =
+            self.port.as_ref().map_or_else(|| self.remote.targets(), Port::hosts_to_command)?;
         if targets.is_empty() {
             targets =
                 Target::local_to_trust(self.pid).context("cannot list this machine's sockets")?;
@@ -159,7 +179,10 @@ impl Args {
         let (answer, answers) = mpsc::channel();
         for target in targets {
             let (answer, pid, desk) = (answer.clone(), self.pid, self.desk.clone());
-            thread::spawn(move || answer.send((ask(target.clone(), pid, desk), target)).ok());
+            let wait = self.port.as_ref().map_or(Duration::MAX, |it| it.wait);
+            thread::spawn(move || {
+                answer.send((ask_within(wait, target.clone(), pid, desk), target)).ok()
+            });
         }
         drop(answer);
         let first =
@@ -201,6 +224,19 @@ fn first_answers(answers: &mpsc::Receiver<Answer>, crane: &String) -> Vec<Answer
     }
 }
 
+fn ask_within(
+    wait: Duration,
+    target: Target,
+    pid: Option<u32>,
+    desk: Option<String>,
+) -> io::Result<Option<Host>> {
+    let (answer, outcome) = mpsc::channel();
+    thread::spawn(move || answer.send(ask(target, pid, desk)).ok());
+    outcome
+        .recv_timeout(wait)
+        .unwrap_or(Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer")))
+}
+
 fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Option<Host>> {
     if !target.is_trusted(pid)? {
         return Ok(None);
@@ -216,7 +252,7 @@ fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Opt
 }
 
 fn print(
-    DeskState { name, connected, unconfirmed, crane, waiting, mode, operator, .. }: &DeskState,
+    DeskState { name, connected, unconfirmed, crane, waiting, mode, direct, operator, .. }: &DeskState,
 ) -> anyhow::Result<()> {
     let verb = match (mode, unconfirmed) {
         (Some(Mode::Control), _) if *waiting => "waits to control",
@@ -227,6 +263,7 @@ fn print(
         (_, true) => "may be watching",
     };
     let has = crane.as_ref().map_or("has no crane".into(), |crane| format!("{verb} {crane}"));
+    let has = if *direct { has + " directly" } else { has };
     let operator = operator.as_ref().map(|it| format!(" for {it:?}")).unwrap_or_default();
     Ok(outln!("{name} {has}{operator}{}", if *connected { "" } else { ", and is not heard" })?)
 }

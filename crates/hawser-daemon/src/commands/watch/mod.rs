@@ -1,14 +1,16 @@
-//! The commands for running processes: `hawser status`, `top`, `desk`, `drain`, `reload`, `take` and `release`.
+//! The commands for running processes: `hawser status`, `top`, `explain`, `desk`, `drain`, `reload`, `take` and `release`.
 
 mod batches;
 pub mod desk;
 pub mod drain;
+pub mod explain;
 pub mod handover;
 pub mod reload;
 pub mod status;
 pub mod top;
 
 mod peers;
+mod port;
 mod remote;
 mod table;
 mod view;
@@ -19,6 +21,7 @@ use std::{io, thread};
 
 use anyhow::Context;
 
+use self::port::Port;
 use self::remote::Remote;
 use crate::monitor::{Status, Target};
 
@@ -29,15 +32,30 @@ type Answer = (Target, io::Result<Status>);
 #[derive(clap::Args)]
 struct Targets {
     /// The `host:port` of each one's metrics [default: every endpoint and relay on this machine]
-    #[arg(value_name = "ADDRESS")]
+    #[arg(value_name = "ADDRESS", conflicts_with = "fleet")]
     given: Vec<Target>,
+    /// With --fleet: show the processes and paths of its hosts and relays, and not what its operators get
+    #[arg(long, requires = "fleet")]
+    processes: bool,
+    #[command(flatten)]
+    port: port::Options,
     #[command(flatten)]
     remote: Remote,
 }
 
+enum Subject {
+    Port(Port),
+    /// There are none if the command is for this machine.
+    Processes(Vec<Target>),
+}
+
 impl Targets {
-    fn named(&self) -> anyhow::Result<Vec<Target>> {
-        Ok([self.given.clone(), self.remote.targets()?].concat())
+    fn subject(&self) -> anyhow::Result<Subject> {
+        Ok(match self.port.open(&self.remote)? {
+            Some(port) if self.processes => Subject::Processes(port.servers()),
+            Some(port) => Subject::Port(port),
+            None => Subject::Processes([self.given.clone(), self.remote.targets()?].concat()),
+        })
     }
 }
 

@@ -29,11 +29,18 @@ impl Remote {
         if self.hosts.is_empty() {
             return Ok(Vec::new());
         }
-        let files = self.cert.as_ref().zip(self.ca.as_ref());
-        let (cert, ca) = files.context("--host needs --cert and --ca; see docs/api.md")?;
-        let identity = Identity::load(cert, self.key.as_ref().unwrap_or(cert), ca);
-        let identity = identity.map_err(|why| anyhow!(why))?;
+        let identity = self.identity()?.context("--host needs --cert and --ca; see docs/api.md")?;
         Ok(self.hosts.iter().map(|host| Target::with_tls(host, identity.clone())).collect())
+    }
+
+    pub fn identity(&self) -> anyhow::Result<Option<Identity>> {
+        let Some(cert) = &self.cert else { return Ok(None) };
+        let ca = self
+            .ca
+            .as_ref()
+            .context("a request with a certificate needs --cert and --ca; see docs/api.md")?;
+        let identity = Identity::load(cert, self.key.as_ref().unwrap_or(cert), ca);
+        identity.map(Some).map_err(|why| anyhow!(why))
     }
 
     /// For a command that acts on one process.

@@ -4,20 +4,23 @@ use std::io;
 use std::process::ExitCode;
 
 use anyhow::bail;
+use ratatui::text::Line;
 
-use super::{Answer, Targets, ask, or_local, table, view};
+use super::port::{Level, Port};
+use super::{Answer, Subject, Targets, ask, or_local, table, view};
 use crate::monitor::Service;
 use crate::{errln, outln};
 
 /// The peers in a table, unless the operator says.
 const USUAL_PEERS: usize = 20;
 
-/// Show how running endpoints and relays are doing, worst peers first
+/// Show how a whole port, or this machine's endpoints and relays, are doing, worst first
 ///
-/// It fails if a process does not answer. docs/monitoring.md explains the figures.
+/// It fails if a process does not answer. With --fleet, the exit code is 1 for a fault, or else 3 if anything is unknown,
+/// or else 4 for a warning. docs/monitoring.md explains the figures.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Print one JSON object a line, for each process
+    /// Print one JSON object a line, for each process, or with --fleet for each crane
     #[arg(long)]
     json: bool,
     /// The most peers to show of each process [default: 20, or all with --json]
@@ -31,7 +34,13 @@ pub struct Args {
 }
 
 pub fn run(Args { targets, json, peers, crane }: Args) -> anyhow::Result<ExitCode> {
-    let targets = or_local(targets.named()?)?;
+    let targets = match targets.subject()? {
+        Subject::Port(port) => {
+            let most = peers.unwrap_or(if json { usize::MAX } else { USUAL_PEERS });
+            return show_port(&port, json, most, crane.as_deref());
+        }
+        Subject::Processes(named) => or_local(named)?,
+    };
     if targets.is_empty() {
         bail!("no endpoint or relay is running on this machine; start one, or give an address");
     }
@@ -63,6 +72,36 @@ pub fn run(Args { targets, json, peers, crane }: Args) -> anyhow::Result<ExitCod
     Ok(if silent.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+fn show_port(
+    port: &Port,
+    json: bool,
+    most: usize,
+    crane: Option<&str>,
+) -> anyhow::Result<ExitCode> {
+    let crane = crane.map(|it| port.crane(it)).transpose()?;
+    let mut view = port.view()?;
+    crane.into_iter().for_each(|it| view.keep_only(&it.name));
+    match json {
+        true => view
+            .rows
+            .iter()
+            .take(most)
+            .try_for_each(|it| outln!("{}", serde_json::to_string(it)?))?,
+        false => print_lines(&view.lines(USUAL_PEERS, most, usize::MAX))?,
+    }
+    view.errors.iter().for_each(|it| errln!("{it}"));
+    Ok(ExitCode::from(match view.level() {
+        Level::Ok => 0,
+        Level::Fault => 1,
+        Level::Unknown => 3,
+        Level::Warning => 4,
+    }))
+}
+
+fn print_lines(lines: &[Line]) -> anyhow::Result<()> {
+    lines.iter().try_for_each(|line| outln!("{}", line.to_string().trim_end()))
+}
+
 fn by_success(answers: Vec<Answer>) -> (Vec<Answer>, Vec<Answer>) {
     answers.into_iter().partition(|it| it.1.is_ok())
 }
@@ -84,7 +123,6 @@ fn print(answers: &[Answer], json: bool) -> anyhow::Result<()> {
         let mut statuses = answers.iter().flat_map(|(_, status)| status);
         return statuses.try_for_each(|it| outln!("{}", serde_json::to_string(it)?));
     }
-    let lines = table::stack(&view::tables(answers), usize::MAX);
-    lines.iter().try_for_each(|line| outln!("{}", line.to_string().trim_end()))?;
+    print_lines(&table::stack(&view::tables(answers), usize::MAX))?;
     view::diagnoses(answers).try_for_each(|diagnosis| outln!("\n{diagnosis}"))
 }

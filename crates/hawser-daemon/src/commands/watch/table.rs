@@ -32,18 +32,41 @@ impl Cell {
     }
 }
 
+impl From<Cell> for Line<'static> {
+    fn from(Cell { text, tone }: Cell) -> Self {
+        Span::styled(text, tone.style()).into()
+    }
+}
+
 impl Table {
     pub fn new<'a>(headings: impl IntoIterator<Item = &'a str>, rows: Vec<Vec<Cell>>) -> Self {
         let headings = headings.into_iter().map(|it| it.replace(char::is_control, " ")).collect();
         Self { headings, whole: rows.len(), rows }
     }
 
-    fn lines(&self, room: usize) -> Vec<Line<'static>> {
-        let heading = |heading: &String| Cell::new(heading.trim_start_matches('>'), Tone::Plain);
-        let headings: Vec<_> = self.headings.iter().map(heading).collect();
+    /// Drops at `most` so many columns on the right, until it fits into `room`.
+    pub fn narrow(&mut self, room: usize, most: usize) {
+        for _ in 0..most {
+            if self.widths().iter().map(|width| width + 1).sum::<usize>() > room.saturating_add(1) {
+                self.headings.pop();
+                self.rows.iter_mut().for_each(|row| _ = row.pop());
+            }
+        }
+    }
+
+    fn heading_cells(&self) -> Vec<Cell> {
+        self.headings.iter().map(|it| Cell::new(it.trim_start_matches('>'), Tone::Plain)).collect()
+    }
+
+    fn widths(&self) -> Vec<usize> {
+        let headings = self.heading_cells();
         let all = || [&headings].into_iter().chain(&self.rows);
         let width = |column: usize| all().map(|row| row[column].text.chars().count()).max();
-        let widths: Vec<_> = (0..headings.len()).filter_map(width).collect();
+        (0..headings.len()).filter_map(width).collect()
+    }
+
+    fn lines(&self, room: usize) -> Vec<Line<'static>> {
+        let (headings, widths) = (self.heading_cells(), self.widths());
         let roomy = widths.iter().map(|width| width + 2).sum::<usize>() <= room;
         let gap = if roomy { "  " } else { " " };
         let line = |row: &Vec<Cell>| {
@@ -56,7 +79,7 @@ impl Table {
                 Span::styled(text, tone.style())
             }))
         };
-        let mut lines: Vec<_> = all().map(line).collect();
+        let mut lines: Vec<_> = [&headings].into_iter().chain(&self.rows).map(line).collect();
         lines[0].style = Style::new().reversed();
         if self.whole > self.rows.len() {
             lines.push(format!("and {} more", self.whole - self.rows.len()).into());

@@ -2,22 +2,24 @@
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use ratatui::style::Stylize;
-use ratatui::text::Text;
+use ratatui::text::{Line, Span, Text};
 use ratatui::{DefaultTerminal, Frame};
 
-use super::{Answer, Targets, or_local, table, view};
+use super::port::{Port, View};
+use super::{Answer, Subject, Targets, or_local, table, view};
 use crate::monitor::Target;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const DRAW_EVERY: Duration = Duration::from_millis(200);
 
-/// Watch running endpoints and relays in the terminal, worst peers first
+/// Watch a whole port, or this machine's endpoints and relays, in the terminal, worst first
 ///
 /// Press q to leave. docs/monitoring.md explains the figures.
 #[derive(clap::Args)]
@@ -37,9 +39,12 @@ struct Poll {
 
 pub fn run(Args { targets }: Args) -> anyhow::Result<ExitCode> {
     ensure!(io::stdout().is_terminal(), "this needs a terminal; use `hawser status` instead");
-    let targets = targets.named()?;
+    let subject = targets.subject()?;
     let mut terminal = ratatui::try_init().context("cannot take over the terminal")?;
-    let outcome = watch(&mut terminal, &targets);
+    let outcome = match subject {
+        Subject::Port(port) => watch_port(&mut terminal, port),
+        Subject::Processes(targets) => watch(&mut terminal, &targets),
+    };
     ratatui::restore();
     outcome.map(|()| ExitCode::SUCCESS)
 }
@@ -51,12 +56,31 @@ fn watch(terminal: &mut DefaultTerminal, targets: &[Target]) -> anyhow::Result<(
             ask_at = Instant::now() + ASK_EVERY;
             poll.ask(or_local(targets.into())?, terminal.size()?.height.into());
         }
-        if event::poll(DRAW_EVERY)? && is_farewell(&event::read()?) {
+        if is_left()? {
             return Ok(());
         }
         poll.gather();
         terminal.draw(|frame| draw(frame, &poll.answers))?;
     }
+}
+
+fn watch_port(terminal: &mut DefaultTerminal, port: Port) -> anyhow::Result<()> {
+    let ((sender, views), mut view) = (mpsc::sync_channel(0), None);
+    thread::spawn(move || {
+        while sender.send(port.view()).is_ok() {
+            thread::sleep(ASK_EVERY);
+        }
+    });
+    while !is_left()? {
+        view = views.try_recv().ok().transpose()?.or(view);
+        terminal.draw(|frame| draw_port(frame, view.as_ref()))?;
+    }
+    Ok(())
+}
+
+/// Waits for a key until the next picture is due.
+fn is_left() -> io::Result<bool> {
+    Ok(event::poll(DRAW_EVERY)? && is_farewell(&event::read()?))
 }
 
 fn is_farewell(event: &Event) -> bool {
@@ -89,6 +113,17 @@ impl Poll {
     }
 }
 
+fn draw_port(frame: &mut Frame, view: Option<&View>) {
+    let (width, height) = (frame.area().width.into(), frame.area().height.saturating_sub(1).into());
+    let lines =
+        view.map_or(vec!["Asking the hosts and desks.".into()], |it| it.screen(width, height));
+    let footer = match view.and_then(|it| it.errors.first()) {
+        Some(error) => format!("q leaves. {error}").yellow(),
+        None => "q leaves. MISSED and `lossy` are of the last minute.".dim(),
+    };
+    fill(frame, lines, footer);
+}
+
 fn draw(frame: &mut Frame, answers: &[Answer]) {
     let (area, mut tables) = (frame.area(), view::tables(answers));
     let height = usize::from(area.height).saturating_sub(1);
@@ -100,14 +135,18 @@ fn draw(frame: &mut Frame, answers: &[Answer]) {
     if answers.is_empty() {
         lines.push("Waiting for an endpoint or a relay.".into());
     }
+    let footer = match view::diagnoses(answers).next() {
+        Some(_) => "q leaves. A path is blocked: `hawser status` says why.".yellow(),
+        None => "q leaves. MISSED is of the last minute. Each path: its worse direction.".dim(),
+    };
+    fill(frame, lines, footer);
+}
+
+fn fill(frame: &mut Frame, mut lines: Vec<Line<'static>>, footer: Span<'static>) {
+    let area = frame.area();
     lines.iter_mut().for_each(|line| table::cut(line, area.width.into()));
-    lines.resize_with(height, Default::default);
-    lines.push(match view::diagnoses(answers).next() {
-        Some(_) => "q leaves. A path is blocked: `hawser status` says why.".yellow().into(),
-        None => {
-            "q leaves. MISSED is of the last minute. Each path: its worse direction.".dim().into()
-        }
-    });
+    lines.resize_with(area.height.saturating_sub(1).into(), Default::default);
+    lines.push(footer.into());
     frame.render_widget(Text::from(lines), area);
 }
 

@@ -259,11 +259,11 @@ fn tone(trouble: Fault) -> Tone {
     if trouble <= Fault::DeadlineMissed { Tone::Bad } else { Tone::Doubtful }
 }
 
-fn plain(text: impl Display) -> Cell {
+pub fn plain(text: impl Display) -> Cell {
     Cell::new(text, Tone::Plain)
 }
 
-fn maybe(text: Option<impl Display>) -> Cell {
+pub fn maybe(text: Option<impl Display>) -> Cell {
     text.map_or(plain("-"), plain)
 }
 
@@ -272,7 +272,7 @@ fn first_of(values: &BTreeSet<impl Display + Ord>) -> Cell {
     maybe(values.first().map(|first| format!("{first}{more}")))
 }
 
-fn counted(count: usize, noun: &str) -> String {
+pub fn counted(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
@@ -281,7 +281,7 @@ fn words(name: &str) -> String {
 }
 
 /// Formats a percentage. A value above zero is never shown as zero.
-fn percent(share: f64, decimals: usize) -> String {
+pub fn percent(share: f64, decimals: usize) -> String {
     let least = 0.1_f64.powi(decimals as i32);
     match share * 100.0 {
         0.0 => "0%".to_owned(),

@@ -77,6 +77,7 @@ pub(super) async fn assign(
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         (desk.waiting, desk.unconfirmed) = (false, false);
+        desk.direct = mode == Mode::Control && board.drives_directly(&desk.name);
         let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
         board.assign(
             &desk.name,
@@ -100,7 +101,7 @@ pub(super) async fn release(
     let date = arrival.connected_after.map(|_| arrival.of_desk_release(listed_at));
     let by = by.acting_for(operator)?;
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
-        (desk.crane, desk.waiting, desk.mode, desk.operator) = Default::default();
+        (desk.crane, desk.waiting, desk.mode, desk.operator, desk.direct) = Default::default();
         board.release(&desk.name, date.ok_or(Refusal::TooOld)?)?;
         (desk.connected, desk.unconfirmed) =
             (board.desk(&desk.name).is_ok_and(|it| it.connected), false);
@@ -154,7 +155,9 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::NoDesk(_) | Refusal::NoCrane(_) => Code::NotFound,
-            Refusal::OnlyWatches(_) | Refusal::MayNotDisplace { .. } => Code::Forbidden,
+            Refusal::OnlyWatches(_)
+            | Refusal::NotDirect { .. }
+            | Refusal::MayNotDisplace { .. } => Code::Forbidden,
             Refusal::DeskUnheard(_) => Code::NotConnected,
             Refusal::CraneUnheard(_) => Code::NotInControl,
             Refusal::NotFree { .. } => Code::NotFree,

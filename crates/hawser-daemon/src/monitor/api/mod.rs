@@ -28,6 +28,7 @@ pub(super) use self::desks::{Desks, Unassign};
 pub(super) use self::problem::{Code, Problem};
 pub(crate) use self::process::{Reload, Reloads};
 use super::sampler::{SamplerHandle, Subject};
+use crate::incidents::History;
 use crate::log::{Event, Logger, RateLimit};
 use crate::switchboard::Switchboard;
 
@@ -50,6 +51,7 @@ pub(crate) struct Hooks {
     pub logger: Option<Logger>,
     pub reloads: Option<Reloads>,
     pub switchboard: Option<Switchboard>,
+    pub history: Option<History>,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -58,6 +60,8 @@ pub(super) fn router(api: Arc<Api>) -> Router {
     let routes = [
         ("/metrics", get(pages::metrics)),
         ("/status", get(pages::status)),
+        ("/summary", get(pages::summary)),
+        ("/history", get(pages::history)),
         ("/health", get(pages::health)),
         ("/ready", get(pages::ready)),
         ("/v1/cranes", get(cranes::list)),

@@ -6,8 +6,10 @@ use axum::response::{IntoResponse, Response};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
-use super::{Options, Problem, Shared, aside, json};
-use crate::monitor::{Status, metrics};
+use super::{Caller, Options, Problem, Shared, aside, json};
+use crate::incidents::{Entry, Excerpt, Query};
+use crate::monitor::sampler::Subject;
+use crate::monitor::{Status, Summary, metrics};
 
 /// The peers that have all their series, unless a scrape asks for another number.
 const NAMED_PEERS: usize = 20;
@@ -35,6 +37,39 @@ pub async fn metrics(api: Shared, Options(Worst { peers, .. }): Options<Worst>) 
 
 pub async fn status(api: Shared, Options(Worst { peers, ids }): Options<Worst>) -> Response {
     page(api, move |status| json(&status.with_worst(peers.unwrap_or(usize::MAX), &ids))).await
+}
+
+pub async fn summary(api: Shared, caller: Caller) -> Response {
+    let (subject, board) = (api.subject.clone(), api.hooks.switchboard.clone());
+    page(api, move |status| {
+        let draining = matches!(subject, Subject::Endpoint(it) if it.is_draining());
+        let mut summary = Summary::new(status, draining, board.as_ref());
+        summary.desks.iter_mut().filter(|_| !caller.is_known()).for_each(|it| it.operator = None);
+        json(&summary)
+    })
+    .await
+}
+
+/// It needs no worker, so a process that is stuck still answers.
+pub async fn history(
+    State(api): Shared,
+    caller: Caller,
+    Options(query): Options<Query>,
+) -> Response {
+    aside(move || {
+        match api.hooks.history.as_ref().map_or(Ok(Excerpt::default()), |it| it.read(&query)) {
+            Ok(mut excerpt) => {
+                excerpt
+                    .entries
+                    .iter_mut()
+                    .filter(|_| !caller.is_known())
+                    .for_each(Entry::anonymise);
+                json(&excerpt)
+            }
+            Err(error) => unavailable(&error.to_string()),
+        }
+    })
+    .await
 }
 
 pub async fn health(api: Shared) -> Response {

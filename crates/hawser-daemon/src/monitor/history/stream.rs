@@ -7,7 +7,7 @@ use hawser_proto::{Delays, Epoch, TargetRate, Time, TimeDelta};
 
 use super::recent::Recent;
 use super::{Totals, millis};
-use crate::diagnosis::{Fault, icmp_cause};
+use crate::diagnosis::{Fault, icmp_cause, is_lacked};
 use crate::monitor::counters::{Messages, Source};
 use crate::monitor::status::{PathState, PathStatus, StreamSeconds, StreamStatus};
 
@@ -119,6 +119,9 @@ fn troubles(
     minute: &Period,
     over_target: bool,
 ) -> Vec<Fault> {
+    if is_lacked(peer, stream) {
+        return Vec::new();
+    }
     let connection = &peer.connection;
     let states = paths.iter().map(|path| path.one_way(stream.direction()).state);
     let active = states.filter(|&state| state == PathState::Active).count();

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use hawser::config::{ApiClient, ApiEntry, ConfigError};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
@@ -37,7 +38,7 @@ impl Credentials {
         let own = with_key(chain, &api.key).map_err(of("api.key"))?;
         let certificate = own.cert[0].clone();
         let authorities = Authorities::load(&api.client_ca).map_err(of("api.client_ca"))?;
-        let provider = Arc::new(default_provider());
+        let provider = seeded_provider();
         let verifier = WebPkiClientVerifier::builder_with_provider(
             authorities.roots.clone(),
             provider.clone(),
@@ -85,13 +86,22 @@ impl Identity {
     /// Reads files in PEM. The key may be in the certificate's.
     pub fn load(certificate: &Path, key: &Path, authorities_file: &Path) -> Result<Self, String> {
         let own = with_key(certificates(certificate)?, key)?;
-        let config = ClientConfig::builder_with_provider(default_provider().into())
+        let config = ClientConfig::builder_with_provider(seeded_provider())
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
             .with_root_certificates(roots(authorities_file, &certificates(authorities_file)?)?)
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own)));
         Ok(Self(config.into()))
     }
+}
+
+/// A process's first random bytes take some 25 ms of processor time, since they are seeded by its jitter. In a handshake on a
+/// busy machine, that would count as a stall, and make the next commands seem older than they are.
+fn seeded_provider() -> Arc<CryptoProvider> {
+    let provider = default_provider();
+    // A failure shows in the handshake.
+    provider.secure_random.fill(&mut [0]).ok();
+    provider.into()
 }
 
 impl PartialEq for Identity {

@@ -1,42 +1,55 @@
 //! One fixed port of a desk, and the epoch that its application is given.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
-use hawser::config::{Rtp, StreamSettings};
+use hawser::config::StreamSettings;
 use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
-use hawser_proto::{Checked, ConnectionEvent, Correction, Epoch, Event, Seq, Time};
+use hawser_proto::{
+    Checked, ConnectionEvent, Correction, Count, Epoch, Event, NameHash, Seq, Time,
+};
 
 use super::blame::Blame;
-
-/// A host that was out of reach may tell an epoch's last numbers only after further changes.
-const MOST_LEFT: usize = 256;
+use super::count::Ended;
 
 pub(super) struct Port {
     /// Those of the stream that has opened it.
     pub settings: StreamSettings,
+    pub name: NameHash,
     /// What its gateway knows it by.
     pub key: StreamKey,
-    /// Its stream at each host. It closes with the last.
+    /// Its stream at each host, or the direct one while that [holds](super::OwnDrive::hold) it. It closes with the last.
     pub streams: Vec<StreamKey>,
-    /// That one is closing. The port has no socket, and stays only to report the end.
-    pub is_closing: bool,
+    /// Its stream in a direct drive.
+    pub direct: Option<StreamKey>,
+    pub stage: Stage,
     pub shown: Option<Shown>,
     pub empty_at: Option<Time>,
+    /// When its application was last given a message.
+    pub heard_at: Time,
     pub blame: Blame,
-    /// The latest epochs that it has ended itself, each with the next number that it gave.
-    left: VecDeque<(Epoch, Seq)>,
+    pub ended: Ended,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    Open,
+    /// Its last stream is closing. It has no socket, and stays only to report the end.
+    Closing,
+    /// The same, and another port has taken its name.
+    Replaced,
 }
 
 pub(super) struct Shown {
     pub stream: StreamKey,
     epoch: Epoch,
     /// The host, or the crane behind it, is not heard.
-    is_down: bool,
+    pub is_down: bool,
     /// Only what was written from then on is sent. There is none once the desk has left the epoch.
     pub takes_from: Option<Time>,
     pub unchecked_since: Option<Time>,
+    /// The place of its number 0 in the crane's count, once that has been told.
+    first: Option<Count>,
     /// The numbers below this have been reported, but for the gaps of an unordered stream.
     next: Seq,
     gaps: Vec<Range<Seq>>,
@@ -45,15 +58,40 @@ pub(super) struct Shown {
 impl Port {
     pub fn new(settings: StreamSettings, key: StreamKey, stream: StreamKey) -> Self {
         Self {
+            name: NameHash::of(&settings.name),
             settings,
             key,
             streams: vec![stream],
-            is_closing: false,
+            direct: None,
+            stage: Stage::Open,
             shown: None,
             empty_at: None,
+            heard_at: Time::default(),
             blame: Blame::new(stream),
-            left: VecDeque::new(),
+            ended: Ended::default(),
         }
+    }
+
+    pub fn has_name(&self, name: &str) -> bool {
+        self.stage != Stage::Replaced && self.settings.name == name
+    }
+
+    /// Whether it has one of the crane's streams that a watcher gets too.
+    pub fn is_for_watchers(&self) -> bool {
+        self.settings.direction == Direction::Receive && self.settings.desk_tunnel.is_none()
+    }
+
+    pub fn has(&self, stream: StreamKey) -> bool {
+        self.streams.contains(&stream) || self.direct == Some(stream)
+    }
+
+    /// The epoch that it shows, and the place of that in the crane's count.
+    pub fn place(&self) -> Option<(Epoch, Option<Count>)> {
+        self.shown.as_ref().map(|it| (it.epoch, it.first))
+    }
+
+    pub fn unchecked_since(&self) -> Option<Time> {
+        self.shown.as_ref()?.unchecked_since
     }
 
     pub fn shows(&self, stream: StreamKey) -> bool {
@@ -62,6 +100,7 @@ impl Port {
 
     /// Call it when a stream that has left it is removed, since its key may be used again.
     pub fn forget(&mut self, stream: StreamKey, gateways: &impl Adapter) {
+        self.direct.take_if(|it| *it == stream);
         self.blame.forget(stream, self.streams[0], gateways.failures(self.key));
     }
 
@@ -79,6 +118,7 @@ impl Port {
             is_down: false,
             takes_from,
             unchecked_since,
+            first: None,
             next: Seq(0),
             gaps: Vec::new(),
         });
@@ -92,13 +132,18 @@ impl Port {
             shown.is_down = it == ConnectionEvent::LinkDown;
         }
         match &mut event {
-            Event::Delivered(messages) => shown.count(messages.numbers()),
+            Event::Delivered(messages) => {
+                shown.count(messages.numbers());
+                self.heard_at = now();
+            }
             Event::Lost(numbers) => shown.count(numbers.clone()),
-            Event::Connection(ConnectionEvent::EpochEnded { confirmed, .. }) => {
+            Event::Connection(ConnectionEvent::EpochEnded { next, confirmed, .. }) => {
+                shown.next = *next;
                 // Only the host has confirmed them, and not the crane.
-                if self.settings.direction == Direction::Send {
+                if self.settings.direction == Direction::Send && self.direct != Some(shown.stream) {
                     *confirmed = Seq(0);
                 }
+                self.take_received();
                 self.shown = None;
             }
             _ => {}
@@ -126,29 +171,18 @@ impl Port {
 
     fn take_received(&mut self) -> Option<Shown> {
         let shown = self.shown.take_if(|_| self.settings.direction == Direction::Receive)?;
-        self.left.truncate(MOST_LEFT - 1);
-        self.left.push_front((shown.epoch, shown.next));
+        self.ended.add(shown.epoch, shown.next, shown.first);
         Some(shown)
     }
 
-    /// Extends the `numbers` that a stream has lost after its own end of an epoch back to the port's end.
-    pub fn after_end(&self, epoch: Epoch, numbers: Range<Seq>) -> Range<Seq> {
-        self.left.iter().find(|it| it.0 == epoch).map_or(numbers.start, |it| it.1)..numbers.end
+    /// Takes the place of the shown epoch in the crane's count.
+    pub fn set_first(&mut self, first: Count, gateways: &mut impl Adapter) {
+        if self.shown.as_mut().is_some_and(|it| it.first.replace(first).is_none())
+            && let Some((epoch, numbers)) = self.ended.lost_before(first)
+        {
+            gateways.handle_lost_after_end(self.key, epoch, numbers);
+        }
     }
-}
-
-/// Whether none of a crane's streams reaches its application at the desk, or one that should never be idle is.
-pub(super) fn get_nothing(ports: &[Port], gateways: &impl Adapter) -> bool {
-    let is_for_player = |it: &&Port| {
-        it.settings.direction == Direction::Receive && it.settings.rtp != Some(Rtp::Control)
-    };
-    let ports = ports.iter().filter(is_for_player);
-    let works = |port: &Port| {
-        port.shown.as_ref().is_some_and(|it| !it.is_down)
-            && gateways.failures(port.key).icmp_error.is_none()
-    };
-    ports.clone().map(works).max() == Some(false)
-        || ports.clone().any(|it| gateways.failures(it.key).is_silent)
 }
 
 impl Shown {
@@ -169,20 +203,6 @@ mod tests {
     use hawser::runtime::backlog::only;
 
     use super::*;
-
-    #[test]
-    fn the_losses_after_an_end_begin_where_the_desk_has_left_the_epoch() {
-        let key = StreamKey::default();
-        let mut port = Port::new(StreamSettings::new("video", Direction::Receive), key, key);
-        for (epoch, next) in [(1, 91), (2, 5)] {
-            port.show(key, Epoch(epoch));
-            port.shown.as_mut().unwrap().count(Seq(0)..Seq(next));
-            port.take_received();
-        }
-        for (epoch, first) in [(1, 91), (2, 5), (3, 116)] {
-            assert_eq!(port.after_end(Epoch(epoch), Seq(116)..Seq(121)), Seq(first)..Seq(121));
-        }
-    }
 
     #[test]
     fn the_gaps_of_an_unordered_stream_are_known_when_the_desk_leaves_it() {

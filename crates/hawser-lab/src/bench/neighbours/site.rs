@@ -14,6 +14,7 @@ use hawser_proto::{
     ConnectionConfig, ConnectionId, PoolSecret, PrivateKey, Rate, Role, TokenClaims,
 };
 
+use crate::lab::Settings;
 use crate::process::Process;
 
 /// The rate of every path. Three of them are about a crane's fibre, 5G and microwave together.
@@ -127,8 +128,13 @@ pub(super) fn start_endpoint(
 }
 
 fn start(program: &Path, service: &str, file: &str) -> Result<Process> {
-    let mut process =
-        Process::service(program, format!("the {service}"), &[service.as_ref()], file, None)?;
+    let mut process = Process::service(
+        &Settings::new(program.into()),
+        format!("the {service}"),
+        &[service.as_ref()],
+        file,
+        None,
+    )?;
     process.discard_stderr();
     let mut log = process.start()?;
     thread::spawn(move || io::copy(&mut log, &mut io::sink()));

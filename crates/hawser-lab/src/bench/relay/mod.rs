@@ -29,6 +29,7 @@ use self::plan::{Share, Stage};
 pub use self::report::{Flow, Report};
 use self::report::{Outcome, Spent};
 use crate::json_lines;
+use crate::lab::Settings;
 use crate::process::{Process, log_lines};
 use hawser_sim::time::{MILLI, Nanos};
 
@@ -97,8 +98,13 @@ fn prepare_relay(
     file.threads = options.threads;
     file.max_connections = NonZeroUsize::new(options.streams);
     file.recode = options.recode_all.then_some(RecodeEntry::All(options.window()));
-    let mut relay =
-        Process::service(program, "the relay".into(), &["relay".as_ref()], &to_toml(&file)?, None)?;
+    let mut relay = Process::service(
+        &Settings::new(program.into()),
+        "the relay".into(),
+        &["relay".as_ref()],
+        &to_toml(&file)?,
+        None,
+    )?;
     if options.recode_all {
         // It would warn that this is only for sizing a relay.
         relay.discard_stderr();

@@ -8,11 +8,13 @@ use anyhow::{Context, Result, ensure};
 use hawser_io::{Inbox, Poller, now};
 use serde::Serialize;
 
+use super::clocks;
 use super::placement::Host;
 use super::tunnel::{TunnelStats, Tunnels};
-use super::{clocks, watchdog};
 use crate::lab::run_state::{self, RunState};
+use crate::lab::stalls::StallTotals;
 use crate::lab::usage::{Machine, Ticks};
+use crate::lab::watchdog::Watchdog;
 use hawser_sim::time::{self, MILLI, Nanos, SECOND, as_millis};
 
 /// The size of an emulated datagram.
@@ -21,6 +23,8 @@ const DATAGRAM: usize = 1_250;
 const TURN: Nanos = MILLI / 2;
 /// Bundles flow for this long before and after the measurement, since the hosts' clocks differ.
 const MARGIN: Nanos = SECOND;
+/// The shares that stalls strike are those of messages with the port's deadline.
+const DEADLINE: Nanos = 60 * MILLI;
 
 /// What every host sends.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +39,8 @@ pub struct BareLoad {
     pub peers: usize,
     /// The size of a bundle. By default it is what the MTU allows.
     pub bundle_bytes: Option<usize>,
+    /// The threshold for stalls, if they are recorded.
+    pub stall_ms: Option<f64>,
 }
 
 /// The bundles that came to one host, or to all.
@@ -58,10 +64,10 @@ pub struct BareReport {
     pub bundles: Bundles,
     /// The hosts that should have sent to it, and were not heard.
     pub silent: Vec<String>,
-    /// The longest extra delay in each second that had one over 5 ms, by the sending host.
-    pub pair_stalls_ms: BTreeMap<String, BTreeMap<u64, f64>>,
-    /// Its own longest stall.
-    pub longest_stall_ms: f64,
+    /// Its own stalls, if they were recorded.
+    pub stalls: Option<StallTotals>,
+    /// Those of the links to it, by the sending host. Here no emulated delay hides a part of them.
+    pub link_stalls: BTreeMap<String, StallTotals>,
     /// How busy it was.
     #[serde(flatten)]
     pub machine: Machine,
@@ -78,29 +84,30 @@ pub fn measure(hosts: &[Host], own: &Host, load: BareLoad) -> Result<BareReport>
     let nth = |step: usize| (host + step) % hosts.len();
     let targets = Vec::from_iter((1..=load.peers).map(|step| &hosts[nth(step)]));
     let BareLoad { start: run, bundle_bytes, .. } = load;
-    let tunnels = Tunnels { run, host, first_port: own.address.port(), bundle_bytes };
+    let stall = load.stall_ms.map(time::millis);
+    let tunnels = Tunnels { run, host, first_port: own.address.port(), bundle_bytes, stall };
+    let watchdog = stall.map(Watchdog::new).transpose()?;
 
     let (run_state, length) = (&RunState::default(), time::seconds(load.seconds));
     let origin = clocks::origin(load.start)?;
     run_state.origin.get_or_init(|| origin);
     let ((stats, machine), stalls) = thread::scope(|scope| {
         let stop_guard = run_state.stop_guard();
-        let watchdog = scope.spawn(|| watchdog::watch(run_state, length));
+        let watchdog = watchdog.map(|it| scope.spawn(move || it.watch(run_state, length)));
         let exchanged = exchange(tunnels, &targets, load.mbit, origin..origin + length)?;
         drop(stop_guard);
-        anyhow::Ok((exchanged, run_state::join([watchdog])?.remove(0)))
+        anyhow::Ok((exchanged, run_state::join(watchdog)?.pop()))
     })?;
 
     let sources = (1..=load.peers).map(|step| nth(hosts.len() - step));
     let silent = sources.filter(|source| !stats.from.contains_key(source));
-    let pairs = stats.from.iter().filter(|(_, pair)| pair.delayed.longest() > 0);
+    let totals = |stalls| StallTotals::new(stalls, DEADLINE, length);
+    let links = stats.from.iter().map(|(&from, stalls)| (hosts[from].name.clone(), totals(stalls)));
     Ok(BareReport {
         bundles: Bundles::new(&stats, load.seconds),
         silent: silent.map(|source| hosts[source].name.clone()).collect(),
-        pair_stalls_ms: pairs
-            .map(|(&source, pair)| (hosts[source].name.clone(), pair.delayed.in_millis()))
-            .collect(),
-        longest_stall_ms: as_millis(stalls.longest()),
+        stalls: stalls.as_ref().map(totals),
+        link_stalls: links.filter(|(_, totals)| totals.count > 0).collect(),
         machine,
     })
 }
@@ -159,8 +166,8 @@ impl fmt::Display for Bundles {
 impl fmt::Display for BareReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [busy, steal] = [self.machine.busy, self.machine.steal].map(|share| share * 100.0);
-        write!(f, "{}; stall {:.0} ms", self.bundles, self.longest_stall_ms)?;
-        write!(f, ", busy {busy:.0}%, stolen {steal:.0}%")?;
+        write!(f, "{}; busy {busy:.0}%, stolen {steal:.0}%", self.bundles)?;
+        self.stalls.iter().try_for_each(|stalls| write!(f, "; {stalls}"))?;
         if !self.silent.is_empty() {
             write!(f, "; not heard: {}", self.silent.join(","))?;
         }

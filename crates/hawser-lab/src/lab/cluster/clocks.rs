@@ -18,10 +18,11 @@ pub struct Clocks<'a> {
     /// The cluster's start time, on this host's monotonic clock.
     pub origin: Nanos,
     placement: &'a Placement,
-    /// The hosts that send a stream to this one, by their numbers.
+    /// The hosts that send a stream to this one, by their numbers. If stalls are recorded, they include those that may
+    /// send one through its relays, since a stall is dated by the clock of a message's sender.
     peers: BTreeMap<usize, Peer>,
-    /// The sending host of each stream that is received here.
-    senders: BTreeMap<StreamRef, usize>,
+    /// The sending host of each stream that is received here, and that of its spare if it is another.
+    senders: BTreeMap<StreamRef, (usize, Option<usize>)>,
 }
 
 /// The time on this host's monotonic clock at which the wall clock shows `start` seconds.
@@ -35,13 +36,20 @@ impl<'a> Clocks<'a> {
     /// The view from `placement`, which receives the streams `sinks`.
     pub fn new(plan: &Plan, placement: &'a Placement, sinks: &[StreamRef]) -> Result<Self> {
         let cluster = &placement.cluster;
-        let holders = Role::ALL.map(|role| cluster.holders(plan, role));
-        let senders = BTreeMap::from_iter(sinks.iter().map(|&stream| {
-            let role = Role::of(plan.scenario.stream(stream).source());
-            (stream, holders[role as usize][stream.main])
-        }));
-        let peer = |&host: &usize| (host, Peer::new(cluster.hosts[host].address));
-        let peers = senders.values().map(peer).collect();
+        let sender = cluster.senders(plan);
+        let senders = BTreeMap::from_iter(sinks.iter().map(|&stream| (stream, sender(stream))));
+        let all_relays = plan.relays();
+        let relays = placement.share(plan, Role::Relay).into_iter().map(|index| all_relays[index]);
+        let relays = Vec::from_iter(relays.filter(|_| plan.stall_ms.is_some()));
+        let relayed = (0..plan.scenario.stream_count())
+            .filter(|&main| {
+                relays.iter().any(|(path, relay)| plan.pool(main, *path).contains(relay))
+            })
+            .flat_map(|main| plan.scenario.streams_of(main));
+        let peer = |host: usize| (host, Peer::new(cluster.hosts[host].address));
+        let hosts = senders.values().copied().chain(relayed.map(sender));
+        let peers =
+            hosts.flat_map(|(first, spare)| spare.into_iter().chain([first])).map(peer).collect();
         Ok(Self { origin: origin(cluster.start)?, placement, peers, senders })
     }
 
@@ -54,9 +62,10 @@ impl<'a> Clocks<'a> {
         Ok(Prober::new(socket, self.peers.values(), run, self.origin, length))
     }
 
-    /// The host that sends `stream`, which is received here.
-    pub fn sender_of(&self, stream: StreamRef) -> &Peer {
-        &self.peers[&self.senders[&stream]]
+    /// The host that sends `stream`, which is received here, and that of its spare if it is another.
+    pub fn senders_of(&self, stream: StreamRef) -> (&Peer, Option<&Peer>) {
+        let (first, spare) = self.senders[&stream];
+        (&self.peers[&first], spare.map(|spare| &self.peers[&spare]))
     }
 
     /// Puts the hosts' numbers to what the [`prober`](Self::prober) found.

@@ -105,6 +105,16 @@ impl InferredSendLog {
         }
     }
 
+    /// The sender's host has been destroyed, at a time that no plan can give. It ran until `alive_at`, and until the
+    /// last send that came. The stamps that follow are its spare's, and say nothing of its own sends.
+    pub fn sender_was_lost(&mut self, checker: &mut Checker, alive_at: Nanos) {
+        let last_send = self.batch.as_ref().map_or(self.told.1, |batch| batch.at);
+        for change in [Change::Kill, Change::Restart] {
+            checker.incident(alive_at.max(last_send + 1), self.source, change);
+        }
+        self.close_batch(checker, |at| at + UNKNOWN);
+    }
+
     /// Stops waiting for stamps: gives the checker every send planned by `at`, and every waiting
     /// event.
     pub fn catch_up(&mut self, checker: &mut Checker, at: Nanos) {

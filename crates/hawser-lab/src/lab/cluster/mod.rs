@@ -3,8 +3,8 @@
 //!
 //! The command line gives each host its [`placement`]. The emulated links cross the real network in
 //! [`tunnel`]s. A console's messages carry a [`stamp`], from which the crane's host reconstructs the
-//! [`inferred_sends`]; it [`probe`]s the console's host to compare their [`clocks`]. Each host runs a
-//! [`watchdog`] for its own stalls, and [`bare`] measures the network with no transport on it.
+//! [`inferred_sends`]; it [`probe`]s the console's host to compare their [`clocks`].
+//! [`bare`] measures the network with no transport on it.
 
 pub mod bare;
 mod bundle;
@@ -14,4 +14,3 @@ pub mod placement;
 pub mod probe;
 pub mod stamp;
 pub mod tunnel;
-pub mod watchdog;

@@ -8,7 +8,6 @@ use hawser_io::{Inbox, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
 use crate::lab::run_state::RunState;
-use crate::lab::stalls::STALL;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// The time between one host's probes, which go to its peers in turn.
@@ -25,13 +24,14 @@ pub struct Peer {
     least_round_trip: AtomicU64,
     ahead: AtomicI64,
     clock_error: AtomicU64,
+    last_answer: AtomicU64,
 }
 
 impl Peer {
     /// A peer that answers probes at `address`.
     pub fn new(address: SocketAddr) -> Self {
-        let (ahead, clock_error) = Default::default();
-        Self { address, least_round_trip: u64::MAX.into(), ahead, clock_error }
+        let (ahead, clock_error, last_answer) = Default::default();
+        Self { address, least_round_trip: u64::MAX.into(), ahead, clock_error, last_answer }
     }
 
     /// A peer whose clock is known exactly.
@@ -43,6 +43,11 @@ impl Peer {
     /// How far the scenario's time on the peer is ahead of that on this host.
     pub fn ahead(&self) -> i64 {
         self.ahead.load(Relaxed)
+    }
+
+    /// When it was last known to run, on its own clock.
+    pub fn last_answer(&self) -> Nanos {
+        self.last_answer.load(Relaxed)
     }
 
     /// The most that [`ahead`](Self::ahead) is wrong by.
@@ -58,12 +63,12 @@ pub struct Probes {
     pub sent: u64,
     /// How many were answered in time.
     pub answered: u64,
-    /// How many of those met a stall.
-    pub stalled: u64,
     /// The quickest round trip; zero if there was none.
     pub least_round_trip: Nanos,
     /// The slowest.
     pub most_round_trip: Nanos,
+    /// What [`Peer::ahead`] was in the middle of the run.
+    pub ahead: i64,
     /// The greatest that [`Peer::ahead`] was, either way.
     pub skew: Nanos,
     /// The most that it can have been wrong by.
@@ -186,6 +191,7 @@ impl<'a> Prober<'a> {
         if round_trip > PROBE_TIMEOUT {
             return;
         }
+        peer.last_answer.fetch_max(probe.answered.try_into().unwrap_or(0), Relaxed);
         let least = peer.least_round_trip.fetch_min(round_trip, Relaxed).min(round_trip);
         if best.is_none_or(|best| round_trip / 2 < best.error_at(arrived)) {
             *best = Some(Comparison { at: arrived, error: round_trip / 2 });
@@ -194,7 +200,9 @@ impl<'a> Prober<'a> {
         }
         if counted {
             probes.answered += 1;
-            probes.stalled += u64::from(round_trip > least + STALL);
+            if probes.answered == 1 || probe.asked.cast_unsigned() < self.length / 2 {
+                probes.ahead = peer.ahead();
+            }
             probes.least_round_trip = least;
             probes.most_round_trip = probes.most_round_trip.max(round_trip);
         }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::bundle::{Header, Item};
 use super::probe::DRIFT;
 use crate::lab::sockets::{BUFFER, MOST_READS, anywhere};
-use crate::lab::stalls::{Stalls, seconds_struck};
+use crate::lab::stalls::Stalls;
 use hawser_sim::histogram::Histogram;
 use hawser_sim::time::{MILLI, Nanos};
 
@@ -38,6 +38,8 @@ pub struct Tunnels {
     pub first_port: u16,
     /// The size of a full bundle. By default it is what the route's MTU allows.
     pub bundle_bytes: Option<usize>,
+    /// The threshold for the links' stalls, if they are recorded.
+    pub stall: Option<Nanos>,
 }
 
 /// One socket, and the bundles to and from each of its peers.
@@ -46,6 +48,8 @@ pub struct Tunnel {
     common: Tunnels,
     peers: BTreeMap<SocketAddr, Peer>,
     spare: Vec<Vec<u8>>,
+    /// When the socket was last found to have overflowed.
+    overflowed: Nanos,
     stats: TunnelStats,
 }
 
@@ -62,6 +66,8 @@ struct Peer {
     hold: Nanos,
     sent: u32,
     expected: u32,
+    /// When it had sent the bundle before the expected one, on its own clock.
+    last_sent: Option<Nanos>,
     offset: Option<Offset>,
     /// The items of its bundles. Their times are in order to within one turn of the sending
     /// thread, so each waits for those before it.
@@ -90,19 +96,8 @@ pub struct TunnelStats {
     pub lost: u64,
     /// How much longer each took than the quickest between its two sockets.
     pub delays: Histogram<4>,
-    /// By the number of the host that sent them.
-    pub from: BTreeMap<usize, PairStalls>,
-}
-
-/// What happened to the bundles from one host to another, by the second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PairStalls {
-    /// How much longer than usual the network took.
-    pub delayed: Stalls,
-    /// How long after their time datagrams came: what the emulated delay could not hide.
-    pub late: Stalls,
-    /// The bundles that were lost.
-    pub lost: BTreeMap<u64, u64>,
+    /// The stalls of the link from each host that was heard, by its number.
+    pub from: BTreeMap<usize, Stalls>,
 }
 
 impl Tunnels {
@@ -111,8 +106,8 @@ impl Tunnels {
         let address = anywhere(self.first_port + index as u16);
         let socket = Socket::bind(address, &Options { buffer: BUFFER, ..Options::default() })
             .with_context(|| format!("cannot open {address} for a tunnel"))?;
-        let (peers, spare, stats) = Default::default();
-        Ok(Tunnel { socket, common: *self, peers, spare, stats })
+        let (peers, spare, overflowed, stats) = Default::default();
+        Ok(Tunnel { socket, common: *self, peers, spare, overflowed, stats })
     }
 
     fn new_peer(&self, address: SocketAddr) -> Peer {
@@ -200,6 +195,9 @@ impl Tunnel {
 
     fn unpack(&mut self, bundle: Datagram<'_>, period: &Range<Nanos>) {
         let Datagram { from, arrived_by: arrived, .. } = bundle;
+        if bundle.dropped_before > 0 {
+            self.overflowed = arrived;
+        }
         let parsed = Header::parse(bundle.bytes);
         let Some((header, items)) = parsed.filter(|it| it.0.run == self.common.run) else { return };
         let Some((first, _)) = Item::parse(items) else { return };
@@ -207,7 +205,9 @@ impl Tunnel {
         let peer = self.peers.entry(from).or_insert_with(new);
         let delay = peer.compare_clocks(header.sent, arrived);
         let lost = header.number.wrapping_sub(peer.expected).cast_signed();
+        let since_last = peer.last_sent.map_or(0, |last| header.sent.saturating_sub(last));
         if lost >= 0 {
+            peer.last_sent = Some(header.sent);
             peer.expected = header.number.wrapping_add(1);
         }
 
@@ -215,10 +215,22 @@ impl Tunnel {
         items.clone_into(&mut copy);
         peer.held.push_back(copy);
         if period.contains(&arrived) {
-            let late = arrived.saturating_sub(peer.release_time(first));
-            let lost = lost.max(0) as u64;
-            let seen = Seen { bytes: bundle.bytes.len(), delay, late, lost };
-            self.stats.count(header.host as usize, arrived - period.start, seen);
+            // Only the network's own delay counts, and only what the emulated one could not hide. A proxy that
+            // sends late, or lets its socket overflow, is overloaded, and that is no stall.
+            let late = arrived.saturating_sub(peer.release_time(first)).min(delay);
+            let is_gap = lost > 0 && self.overflowed < arrived.saturating_sub(since_last + delay);
+            let held_up = if is_gap { since_last + late } else { late };
+            let stalls = self.stats.from.entry(header.host as usize).or_default();
+            // A bundle that stays on its host meets no network, and only load delays it.
+            if let Some(stall) =
+                self.common.stall.filter(|_| header.host as usize != self.common.host)
+            {
+                stalls.note(arrived - period.start, held_up, stall);
+            }
+            self.stats.bundles += 1;
+            self.stats.bytes += bundle.bytes.len() as u64;
+            self.stats.lost += lost.max(0) as u64;
+            self.stats.delays.record(delay);
         }
     }
 }
@@ -263,15 +275,6 @@ impl Peer {
     }
 }
 
-/// What one bundle showed.
-struct Seen {
-    bytes: usize,
-    delay: Nanos,
-    late: Nanos,
-    /// The bundles that are missing before it.
-    lost: u64,
-}
-
 impl TunnelStats {
     /// Adds those of other tunnels on the same host. A sum over hosts has no meaningful `from`.
     pub fn merge(&mut self, other: &Self) {
@@ -280,25 +283,7 @@ impl TunnelStats {
         self.lost += other.lost;
         self.delays.merge(&other.delays);
         for (&host, theirs) in &other.from {
-            let ours = self.from.entry(host).or_default();
-            ours.delayed.merge(&theirs.delayed);
-            ours.late.merge(&theirs.late);
-            for (&second, count) in &theirs.lost {
-                *ours.lost.entry(second).or_default() += count;
-            }
-        }
-    }
-
-    fn count(&mut self, host: usize, elapsed: Nanos, Seen { bytes, delay, late, lost }: Seen) {
-        self.bundles += 1;
-        self.bytes += bytes as u64;
-        self.lost += lost;
-        self.delays.record(delay);
-        let pair = self.from.entry(host).or_default();
-        pair.delayed.note(elapsed, delay);
-        pair.late.note(elapsed, late);
-        for second in seconds_struck(elapsed, delay).filter(|_| lost > 0) {
-            *pair.lost.entry(second).or_default() += lost;
+            self.from.entry(host).or_default().merge(theirs);
         }
     }
 }
@@ -320,7 +305,7 @@ mod tests {
         let addresses = [reserve_address(), reserve_address()];
         let [mut near, mut far] = addresses.map(|address| {
             let (first_port, bundle_bytes) = (address.port(), Some(9_000));
-            Tunnels { run: 1, host: 7, first_port, bundle_bytes }.open(0).unwrap()
+            Tunnels { run: 1, host: 7, first_port, bundle_bytes, stall: None }.open(0).unwrap()
         });
         let (start, mut inbox, mut got) = (now(), Inbox::new().unwrap(), Vec::new());
         let due = |n: u8| start + 50 * MILLI + u64::from(n / 2) * MILLI;
@@ -337,6 +322,56 @@ mod tests {
             assert!(at >= due(n) && flow == 3 && bytes == [n; 1_250], "datagram {n}");
         }
         assert_eq!((far.stats().bundles, far.stats().lost), (10, 0));
+    }
+
+    /// One bundle's way, in milliseconds. Each is made at ten times its number, and is due 8 ms later.
+    #[derive(Clone, Copy, Default)]
+    struct Journey {
+        waits_in_proxy: u64,
+        takes: u64,
+        is_lost: bool,
+        follows_overflow: bool,
+    }
+
+    /// The link's stalls, if bundles 10 and 11 have these journeys and all others are quick.
+    fn stalls_ms(journeys: [Journey; 2]) -> Vec<(u64, u64)> {
+        let (from, stall) = (reserve_address(), Some(5 * MILLI));
+        let tunnels = Tunnels { run: 1, host: 0, first_port: 0, bundle_bytes: Some(0), stall };
+        let mut tunnel = tunnels.open(0).unwrap();
+        for number in 0..12_u32 {
+            let journey =
+                number.checked_sub(10).map_or(Journey::default(), |n| journeys[n as usize]);
+            let (made, mut bytes) = (u64::from(number) * 10 * MILLI, vec![0; Header::LEN]);
+            let sent = made + journey.waits_in_proxy * MILLI;
+            Header { run: 1, host: 7, number, return_delay: 0, sent }.write(&mut bytes);
+            Item { time: made + 8 * MILLI, flow: 0, bytes: &[0] }.write(&mut bytes);
+            let arrived = sent + journey.takes * MILLI;
+            let bundle = Datagram {
+                bytes: &bytes,
+                from,
+                to: None,
+                ecn: Default::default(),
+                arrived,
+                arrived_by: arrived,
+                dropped_before: journey.follows_overflow.into(),
+                starts_run: true,
+            };
+            if !journey.is_lost {
+                tunnel.unpack(bundle, &(0..Nanos::MAX));
+            }
+        }
+        tunnel.stats().from[&7].iter().map(|it| (it.from / MILLI, it.until / MILLI)).collect()
+    }
+
+    #[test]
+    fn a_link_stalls_when_the_network_is_late_or_loses_and_not_when_a_proxy_does() {
+        let quick = Journey::default();
+        let lost = Journey { is_lost: true, ..quick };
+        assert_eq!(stalls_ms([quick, Journey { takes: 12, ..quick }]), []);
+        assert_eq!(stalls_ms([quick, Journey { takes: 40, ..quick }]), [(118, 150)]);
+        assert_eq!(stalls_ms([quick, Journey { waits_in_proxy: 40, ..quick }]), []);
+        assert_eq!(stalls_ms([lost, quick]), [(90, 110)]);
+        assert_eq!(stalls_ms([lost, Journey { follows_overflow: true, ..quick }]), []);
     }
 
     #[test]

@@ -265,7 +265,6 @@ fn carry(
     let slot = if setup.spans_machines { CLUSTER_SLOT } else { SLOT };
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
     let (mut meter, mut tempo) = (Meter::default(), Tempo::new(slot..=BUSY_SLOT));
-    let mut planned = now();
     while !run_state.is_over() {
         if let Some(&origin) = run_state.origin.get().filter(|_| meter.period.is_empty()) {
             carriers.iter_mut().for_each(|carrier| carrier.start(origin));
@@ -275,14 +274,8 @@ fn carry(
         for carrier in &mut carriers {
             next = next.min(carrier.turn(began, &mut inbox, &mut meter)?);
         }
-        let ended = now();
-        if let Some(elapsed) = meter.elapsed(planned) {
-            let late = ended.saturating_sub(planned);
-            meter.stats.thread_stalls.note(elapsed + late, late);
-        }
-        tempo.worked(ended - began);
-        planned = next.max(began + tempo.turn()).max(ended);
-        timer.wait(Some(planned))?;
+        tempo.worked(now() - began);
+        timer.wait(Some(next.max(began + tempo.turn())))?;
     }
     carriers.iter().for_each(|carrier| carrier.add_to(&mut meter.stats));
     Ok(meter.stats)

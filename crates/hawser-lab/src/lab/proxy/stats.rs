@@ -7,7 +7,6 @@ use hawser_io::Inbox;
 use serde::{Deserialize, Serialize};
 
 use crate::lab::cluster::tunnel::TunnelStats;
-use crate::lab::stalls::Stalls;
 use crate::lab::usage::Job;
 use hawser_sim::histogram::{Histogram, slot};
 use hawser_sim::link::Wire;
@@ -20,10 +19,6 @@ pub struct ProxyStats {
     pub wire: Wire,
     /// How long after their time datagrams left.
     pub lateness: Histogram<4>,
-    /// The same, by the second.
-    pub late_seconds: Stalls,
-    /// How long after its time a thread finished a turn. The network has no part in this.
-    pub thread_stalls: Stalls,
     /// Datagrams that the kernel dropped, at a full socket or on their way out.
     pub drops: u64,
     /// What the processes of each job sent to the hops.
@@ -50,8 +45,6 @@ impl ProxyStats {
     pub fn merge(&mut self, other: &Self) {
         self.wire.merge(&other.wire);
         self.lateness.merge(&other.lateness);
-        self.late_seconds.merge(&other.late_seconds);
-        self.thread_stalls.merge(&other.thread_stalls);
         self.drops += other.drops;
         other.sent.iter().for_each(|(&job, &sent)| self.add_sent(job, sent));
         for (path, pool) in other.relayed.iter().enumerate() {
@@ -82,11 +75,6 @@ pub struct Meter {
 }
 
 impl Meter {
-    /// The scenario's time at `now`, if it is running.
-    pub fn elapsed(&self, now: Nanos) -> Option<Nanos> {
-        self.period.contains(&now).then(|| now - self.period.start)
-    }
-
     /// Counts a batch that came from the processes of `job`.
     pub fn received(&mut self, job: Job, inbox: &Inbox) {
         self.stats.drops += inbox.dropped();
@@ -102,12 +90,8 @@ impl Meter {
 
     /// Counts datagrams that have left at `now`, and were due at these times.
     pub fn left(&mut self, now: Nanos, dues: impl Iterator<Item = Nanos>) {
-        let Some(elapsed) = self.elapsed(now) else { return };
-        let mut latest = 0;
-        for late in dues.map(|due| now.saturating_sub(due)) {
-            self.stats.lateness.record(late);
-            latest = late.max(latest);
+        if self.period.contains(&now) {
+            dues.for_each(|due| self.stats.lateness.record(now.saturating_sub(due)));
         }
-        self.stats.late_seconds.note(elapsed, latest);
     }
 }

@@ -1,6 +1,5 @@
 //! One verdict from the records of all hosts: the common report, and what only real machines add.
 
-mod causes;
 mod network;
 
 use std::collections::BTreeMap;
@@ -10,14 +9,13 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
-pub use self::causes::{Causes, Part};
-pub use self::network::{NetworkSummary, Pair};
-use super::cluster::placement::Cluster;
+pub use self::network::NetworkSummary;
 use super::console::Load;
 use super::plan::Plan;
 use super::proxy::ProxyStats;
-use super::record::{Record, Tally};
+use super::record::{Record, StreamRecord};
 use super::usage::{Job, Machine, Usage};
+use super::verdict::StallVerdict;
 use hawser_sim::checker::Verdict;
 use hawser_sim::histogram::slot;
 use hawser_sim::report::Report;
@@ -38,8 +36,10 @@ pub struct Summary {
     pub streams_below_promise: BTreeMap<usize, f64>,
     /// The messages that missed, left out of the shares or not, by the second of their send.
     pub missed_by_second: BTreeMap<u64, u64>,
-    /// The same misses by what else happened in their second.
-    pub causes: Causes,
+    /// The verdict for each message, if stalls were recorded. The report's `pass` and `failures` then follow its rule.
+    pub verdict: Option<StallVerdict>,
+    /// With that verdict, the reasons for which the run would have failed without it.
+    pub plain_failures: Vec<String>,
     /// The time from a centre's restart until the last of its cranes had a delivery, if one restarted.
     pub centre_restart_ms: Option<f64>,
     /// The same from a hand-over.
@@ -56,7 +56,7 @@ pub struct Summary {
     pub cores_per_crane: f64,
     /// What the processes of each job used.
     pub usage: BTreeMap<Job, JobUsage>,
-    /// How busy each host was, and when it stalled.
+    /// How busy each host was.
     pub machines: BTreeMap<String, HostSummary>,
     /// The datagrams a second that each relay was sent, from least to most, by path.
     pub relay_load: BTreeMap<String, Vec<u64>>,
@@ -66,8 +66,6 @@ pub struct Summary {
     pub emulator_late_p99_ms: f64,
     /// The longest.
     pub emulator_late_max_ms: f64,
-    /// The same by the second, for the seconds in which it was over 5 ms.
-    pub emulator_stalls_ms: BTreeMap<u64, f64>,
     /// Datagrams that the lab's own sockets dropped.
     pub emulator_drops: u64,
     /// How long after their planned time messages were sent, at the 99th percentile.
@@ -101,8 +99,6 @@ pub struct HostSummary {
     pub machine: Machine,
     /// The bundles that came to it, in Mbit/s.
     pub received_mbit: f64,
-    /// The longest that it did not run a thread, in each second in which that was over 5 ms.
-    pub stalls_ms: BTreeMap<u64, f64>,
     /// The share that the hypervisor took, in each second in which that was over 5%.
     pub stolen: BTreeMap<u64, f64>,
 }
@@ -112,14 +108,11 @@ impl Summary {
     pub fn new(records: &[Record]) -> Result<Self> {
         let first = records.first().context("there are no records")?;
         let (plan, scenario) = (&first.plan, &first.plan.scenario);
-        fn cluster(record: &Record) -> Option<&Cluster> {
-            record.placement.as_ref().map(|placement| &placement.cluster)
-        }
         let (mut verdict, mut proxy_stats, mut load) = <(Verdict, ProxyStats, Load)>::default();
         let (mut usage, mut alarms) = (BTreeMap::<_, JobUsage>::new(), BTreeMap::new());
         for record in records {
             ensure!(
-                record.plan == *plan && cluster(record) == cluster(first),
+                record.plan == *plan && record.cluster() == first.cluster(),
                 "the records are of different runs, or the hosts were given different options"
             );
             verdict.merge(&record.verdict);
@@ -132,21 +125,27 @@ impl Summary {
         }
 
         let mut report = Report::new(scenario, &verdict, &proxy_stats.wire);
-        if let down @ 1.. = records.iter().map(|record| record.ends_down_at_start).sum::<usize>() {
-            report.fail(format!("{down} ends were not up at the start; give a later --start"));
+        let (by_stalls, mut failures, mut plain_failures) =
+            (StallVerdict::new(records), vec![], vec![]);
+        if let Some(by_stalls) = &by_stalls {
+            (report.pass, plain_failures) = (true, std::mem::take(&mut report.failures));
+            failures = by_stalls.failures(report.breaches);
         }
-        let network = cluster(first)
-            .map(|c| NetworkSummary::new(c, records, &proxy_stats.tunnels, &mut report));
+        if let down @ 1.. = records.iter().map(|record| record.ends_down_at_start).sum::<usize>() {
+            failures.push(format!("{down} ends were not up at the start; give a later --start"));
+        }
+        let network = (first.cluster())
+            .map(|it| NetworkSummary::new(it, records, &proxy_stats, &mut failures));
+        failures.into_iter().for_each(|failure| report.fail(failure));
         let per_packet = |count: f64| count / all_sent(&report).max(1) as f64;
         let sent = || proxy_stats.sent.iter();
         let under_test = usage.iter().filter(|(job, _)| job.is_under_test());
-        let streams = records.iter().flat_map(|record| &record.streams);
-        let streams = streams.map(|(stream, it)| (stream, Tally::sum(&it.seconds).missed_share()));
-        let below = streams.filter(|&(_, missed)| missed > PROMISED_MISSES);
+        let below = main_streams(records).filter(|it| it.missed_share > PROMISED_MISSES);
         Ok(Self {
-            streams_below_promise: below.map(|(&stream, missed)| (stream, 1.0 - missed)).collect(),
+            streams_below_promise: below.map(|it| (it.main, 1.0 - it.missed_share)).collect(),
             missed_by_second: missed_by_second(&report),
-            causes: Causes::new(plan, cluster(first), records, &proxy_stats),
+            verdict: by_stalls,
+            plain_failures,
             centre_restart_ms: (plan.centre_restart)
                 .map(|restart| resume_ms(records, plan.centre_streams(restart.centre))),
             handover_ms: plan.handover.map(|_| resume_ms(records, plan.handed_over())),
@@ -174,7 +173,6 @@ impl Summary {
             alarms,
             emulator_late_p99_ms: as_millis(proxy_stats.lateness.quantile(0.99)),
             emulator_late_max_ms: as_millis(proxy_stats.lateness.quantile(1.0)),
-            emulator_stalls_ms: proxy_stats.late_seconds.in_millis(),
             emulator_drops: proxy_stats.drops + load.drops,
             load_late_p99_ms: as_millis(load.lateness.quantile(0.99)),
             network: network.transpose()?,
@@ -194,10 +192,14 @@ fn all_sent(report: &Report) -> u64 {
     report.sent + report.also.values().map(|also| also.sent).sum::<u64>()
 }
 
+fn main_streams(records: &[Record]) -> impl Iterator<Item = &StreamRecord> {
+    records.iter().flat_map(|record| &record.streams).filter(|it| it.also.is_none())
+}
+
 /// The longest that any of these main streams took to resume.
 fn resume_ms(records: &[Record], streams: Range<usize>) -> f64 {
-    let all = records.iter().flat_map(|record| record.streams.range(streams.clone()));
-    as_millis(all.map(|(_, stream)| stream.resume).max().unwrap_or(0))
+    let these = main_streams(records).filter(|it| streams.contains(&it.main));
+    as_millis(these.map(|it| it.resume).max().unwrap_or(0))
 }
 
 fn missed_by_second(report: &Report) -> BTreeMap<u64, u64> {
@@ -241,7 +243,6 @@ impl HostSummary {
         Self {
             machine: record.machine,
             received_mbit: bytes as f64 * 8e-6 / record.scenario().seconds,
-            stalls_ms: record.stalls.in_millis(),
             stolen: stolen.filter(|&(_, share)| share > NOTABLE_STEAL).collect(),
         }
     }
@@ -268,15 +269,8 @@ impl fmt::Display for Summary {
         let (below, streams) = (self.streams_below_promise.len(), self.report.streams);
         writeln!(f, "  below 99.9%       {below} of {streams} streams")?;
         if let Some((second, missed)) = self.missed_by_second.iter().max_by_key(|worst| worst.1) {
-            let stall = self.emulator_stalls_ms.get(second);
-            let stall = stall.map(|ms| format!(", when the emulator stalled for {ms:.0} ms"));
-            writeln!(
-                f,
-                "  worst second      {missed} missed from {second} s{}",
-                stall.unwrap_or_default()
-            )?;
+            writeln!(f, "  worst second      {missed} missed from {second} s")?;
         }
-        write!(f, "{}", self.causes)?;
         for (label, ms) in
             [("centre back", self.centre_restart_ms), ("handed over", self.handover_ms)]
         {
@@ -307,6 +301,8 @@ impl fmt::Display for Summary {
             worst(|m| m.steal)
         )?;
         self.network.iter().try_for_each(|network| write!(f, "{network}"))?;
+        self.verdict.iter().try_for_each(|verdict| write!(f, "{verdict}"))?;
+        self.plain_failures.iter().try_for_each(|it| writeln!(f, "  with the stalls   {it}"))?;
         self.report.write_outcome(f)
     }
 }

@@ -9,10 +9,8 @@ use serde::Serialize;
 use crate::lab::cluster::bare::Bundles;
 use crate::lab::cluster::placement::{Cluster, Role};
 use crate::lab::cluster::probe::Probes;
-use crate::lab::cluster::tunnel::{PairStalls, TunnelStats};
+use crate::lab::proxy::ProxyStats;
 use crate::lab::record::Record;
-use crate::lab::stalls::STALL;
-use hawser_sim::report::Report;
 use hawser_sim::time::{Nanos, SECOND, as_millis};
 
 /// Hosts that are further apart than this may stop before their peers have done.
@@ -25,10 +23,10 @@ pub struct NetworkSummary {
     pub hosts: BTreeMap<Role, usize>,
     /// Those that left no record. They count in none of the figures.
     pub missing_hosts: Vec<String>,
+    /// Those whose loss was planned, each with the number of cranes that had their centre or a relay there.
+    pub lost_hosts: BTreeMap<String, usize>,
     /// The bundles of all hosts, those that stayed on their machine included.
     pub bundles: Bundles,
-    /// The pairs of hosts that had a stall or lost a bundle.
-    pub pairs: Vec<Pair>,
     /// The most that a checker can have been wrong about its console's clock.
     pub clock_error_ms: f64,
     /// The most that two hosts differed on when the run started.
@@ -41,88 +39,74 @@ pub struct NetworkSummary {
     pub probes: u64,
     /// The share that went unanswered for a second.
     pub probes_lost: f64,
-    /// The share that took 5 ms longer than their pair's quickest.
-    pub probes_stalled: f64,
-}
-
-/// What happened to the bundles from one host to another, in each second that had anything.
-#[derive(Clone, Debug, Serialize)]
-pub struct Pair {
-    /// The sending host.
-    pub from: String,
-    /// The receiving host.
-    pub to: String,
-    /// How much longer than usual the network took.
-    pub delayed_ms: BTreeMap<u64, f64>,
-    /// How long after their time datagrams came: what the emulated delay could not hide.
-    pub late_ms: BTreeMap<u64, f64>,
-    /// The bundles that were lost.
-    pub lost: BTreeMap<u64, u64>,
 }
 
 impl NetworkSummary {
-    /// Also fails `report` if some streams cannot have been checked properly. A host that has only
-    /// relays may be missing: it checks nothing, and losing one is a fault worth playing.
+    /// Also adds to `failures` if some streams cannot have been checked properly. A host that has only
+    /// relays may be missing: it checks nothing, and losing one is a fault worth playing. So may one whose
+    /// loss was planned.
     pub(super) fn new(
         cluster: &Cluster,
         records: &[Record],
-        tunnels: &TunnelStats,
-        report: &mut Report,
+        proxies: &ProxyStats,
+        failures: &mut Vec<String>,
     ) -> Result<Self> {
         let (name, mut present) = (|host: usize| cluster.hosts[host].name.clone(), BTreeSet::new());
         for record in records {
             ensure!(present.insert(record.host()), "there are two records of {}", record.name());
         }
         let missing = Vec::from_iter((0..cluster.hosts.len()).filter(|it| !present.contains(it)));
+        let (plan, mut lost_hosts) = (&records[0].plan, BTreeMap::new());
+        let (centres, relays) = (cluster.holders(plan, Role::Centre), cluster.relay_hosts(plan));
+        for &host in cluster.losses.keys() {
+            let used = |main| proxies.relays_used.get(&main).into_iter().flatten();
+            let is_hit =
+                |&main: &usize| centres[main] == host || used(main).any(|it| relays[it] == host);
+            let cranes = (0..centres.len()).filter(is_hit).count();
+            if present.contains(&host) || cranes == 0 {
+                failures.push(format!(
+                    "{} was to be lost, but left a record or served no crane",
+                    name(host)
+                ));
+            }
+            lost_hosts.insert(name(host), cranes);
+        }
+        let unplanned = missing.iter().filter(|host| !cluster.losses.contains_key(host));
+        for &host in unplanned.clone().filter(|&&host| cluster.spare == Some(host)) {
+            failures.push(format!("spare host {} left no record", name(host)));
+        }
         for role in [Role::Centre, Role::Crane] {
-            for &host in missing.iter().filter(|&&host| cluster.plays(host, role)) {
-                report.fail(format!("{role} host {} left no record", name(host)));
+            for &host in unplanned.clone().filter(|&&host| cluster.plays(host, role)) {
+                failures.push(format!("{role} host {} left no record", name(host)));
             }
         }
 
         let probes = records.iter().flat_map(|record| &record.probes);
         let probes = Vec::from_iter(probes.filter(|(host, _)| present.contains(host)));
         if let Some(&(&host, _)) = probes.iter().find(|(_, probes)| probes.answered == 0) {
-            report.fail(format!("{} answered no probe, so its clock is unknown", name(host)));
+            failures.push(format!("{} answered no probe, so its clock is unknown", name(host)));
         }
         let all = |field: fn(&Probes) -> u64| probes.iter().map(move |(_, probes)| field(probes));
         let skew = all(|p| p.skew).max();
         if skew > Some(MOST_SKEW) {
-            report.fail("the hosts' wall clocks differ by over a second; set them".into());
+            failures.push("the hosts' wall clocks differ by over a second; set them".into());
         }
         let (sent, least) = (all(|p| p.sent).sum::<u64>(), all(|p| p.least_round_trip));
         let share = |count: u64| count as f64 / sent.max(1) as f64;
         let millis = |time: Option<u64>| as_millis(time.unwrap_or(0));
         let playing = |role| (0..cluster.hosts.len()).filter(|&it| cluster.plays(it, role)).count();
-        let pairs = records.iter().flat_map(|record| {
-            let senders = record.proxy_stats.tunnels.from.iter();
-            senders.filter_map(|(&from, stalls)| Pair::new(name(from), record.name(), stalls))
-        });
         Ok(Self {
             hosts: Role::ALL.map(|role| (role, playing(role))).into(),
             missing_hosts: missing.into_iter().map(name).collect(),
-            bundles: Bundles::new(tunnels, report.seconds),
-            pairs: pairs.collect(),
+            lost_hosts,
+            bundles: Bundles::new(&proxies.tunnels, records[0].scenario().seconds),
             clock_error_ms: millis(all(|p| p.clock_error).max()),
             skew_ms: millis(skew),
             least_round_trip_ms: [least.clone().min(), least.max()].map(millis),
             most_round_trip_ms: millis(all(|p| p.most_round_trip).max()),
             probes: sent,
             probes_lost: share(sent.saturating_sub(all(|p| p.answered).sum())),
-            probes_stalled: share(all(|p| p.stalled).sum()),
         })
-    }
-}
-
-impl Pair {
-    fn new(
-        from: String,
-        to: &str,
-        PairStalls { delayed, late, lost }: &PairStalls,
-    ) -> Option<Self> {
-        let (delayed_ms, late_ms, lost) = (delayed.in_millis(), late.in_millis(), lost.clone());
-        let quiet = delayed_ms.is_empty() && late_ms.is_empty() && lost.is_empty();
-        (!quiet).then(|| Self { from, to: to.into(), delayed_ms, late_ms, lost })
     }
 }
 
@@ -134,22 +118,14 @@ impl fmt::Display for NetworkSummary {
         if !self.missing_hosts.is_empty() {
             writeln!(f, "  no record from    {}", self.missing_hosts.join(", "))?;
         }
-        writeln!(f, "  bundles           {}", self.bundles)?;
-        let late = self.pairs.iter().flat_map(|pair| pair.late_ms.iter().map(move |it| (pair, it)));
-        if let Some((Pair { from, to, .. }, (second, ms))) =
-            late.max_by(|a, b| a.1.1.total_cmp(b.1.1))
-        {
-            writeln!(f, "  latest bundle     {ms:.0} ms late, {from} to {to}, at {second} s")?;
+        for (host, cranes) in &self.lost_hosts {
+            writeln!(f, "  lost as planned   {host}, which served {cranes} cranes")?;
         }
+        writeln!(f, "  bundles           {}", self.bundles)?;
         let (skew, error) = (self.skew_ms, self.clock_error_ms);
         writeln!(f, "  clocks            up to {skew:.1} ms apart, known to within {error:.3} ms")?;
         let ([near, far], most) = (self.least_round_trip_ms, self.most_round_trip_ms);
         writeln!(f, "  real round trips  least {near:.3} to {far:.3}, most {most:.1} ms")?;
-        let [lost, stalled] = [self.probes_lost, self.probes_stalled].map(|share| share * 100.0);
-        let (probes, stall) = (self.probes, as_millis(STALL));
-        writeln!(
-            f,
-            "  probes            {probes}: {lost:.3}% lost, {stalled:.3}% over {stall} ms late"
-        )
+        writeln!(f, "  probes            {}: {:.3}% lost", self.probes, self.probes_lost * 100.0)
     }
 }

@@ -3,7 +3,7 @@
 use hawser_trunk::hop::{FirstHop, Trunks};
 use hawser_wire::crypto::Entropy;
 use hawser_wire::pacer::ControlBudget;
-use hawser_wire::{Rate, Time, prefetch};
+use hawser_wire::{Rate, Time};
 
 use crate::handshake::Pair;
 use crate::{ConnectionConfig, PathStats};
@@ -21,12 +21,6 @@ impl Hop {
     /// `rate` is the path's configured rate.
     pub fn new(link: FirstHop, rate: Rate) -> Self {
         Self { link, control_budget: ControlBudget::new(rate), stats: PathStats::default() }
-    }
-
-    /// Begins to fetch what a run will touch.
-    pub fn fetch(&self) {
-        prefetch(&self.stats.send.bytes);
-        self.link.fetch();
     }
 }
 

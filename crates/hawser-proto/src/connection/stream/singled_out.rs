@@ -4,7 +4,7 @@
 //! sender adds up what a stream loses beyond the path's loss rate. This is a cumulative sum test (Page, 1954).
 
 use hawser_wire::replay::LossCounters;
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::{Footprint, Time, TimeDelta};
 
 use crate::Alarm;
 use crate::connection::lasting_alarm::LastingAlarm;
@@ -65,6 +65,10 @@ impl SingledOut {
                     u64::from(watch.alarm.update(now, (alarm, ALARM_AFTER), events));
             }
         }
+    }
+
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(&self.0[..]);
     }
 
     /// Whether the path with this index has lately dropped the stream.

@@ -60,6 +60,23 @@ fn a_restart_of_the_crane_does_not_let_an_older_take_undo_a_release() {
 }
 
 #[test]
+fn a_take_just_after_the_cranes_start_succeeds_although_its_console_stalls() {
+    for after in (0..240).step_by(8) {
+        let mut port = Port::open(lossless(1), 2, None);
+        port.change_end(B, Change::Kill);
+        port.boot();
+        port.run(10 * MS);
+        port.start(B);
+        port.start_take(B).unwrap();
+        port.run(after * MS);
+        port.change_end(B, Change::Pause);
+        port.run(200 * MS);
+        port.change_end(B, Change::Wake);
+        assert_eq!(port.await_outcome(B), Ok(()), "a stall after {after} ms");
+    }
+}
+
+#[test]
 fn a_boot_of_the_crane_does_not_let_an_older_take_follow_a_later_one() {
     let mut port = Port::open(lossless(1), 3, None);
     let given_at = port.now();

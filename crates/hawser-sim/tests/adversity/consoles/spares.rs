@@ -184,6 +184,38 @@ fn a_controller_whose_stalls_are_long_loses_the_crane_too() {
     }
 }
 
+/// A standby that is short of time is of some use, and a controller that hears nothing is of none.
+#[test]
+fn a_spare_that_stalls_follows_a_controller_that_does_not_hear_unless_it_is_as_deaf() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(1).all_via(via), 2, Some(500 * MS));
+        for times in 3..9 {
+            port.partition(CRANE, [true, false]);
+            stall(&mut port, &[B], [300, 30], times);
+            port.partition(CRANE, WHOLE);
+            stall(&mut port, &[B], [300, 30], 12);
+        }
+        assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}");
+        stall(&mut port, &[B], [300, 300], 8);
+        port.partition(A, [false, true]);
+        stall(&mut port, &[B], [300, 300], 4);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B)], "{via:?}");
+    }
+}
+
+#[test]
+fn a_fault_that_makes_each_controller_deaf_moves_the_crane_about_every_five_seconds() {
+    let mut port = Port::open(lossless(1), 2, Some(500 * MS));
+    port.partition(A, [false, true]);
+    port.run(1_500 * MS);
+    port.partition(A, WHOLE);
+    port.partition(B, [false, true]);
+    port.run(4 * SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A), Some(B)]);
+    port.run(2 * SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A), Some(B), Some(A)]);
+}
+
 #[test]
 fn stalls_that_are_over_move_nothing() {
     for is_spare_off in [true, false] {

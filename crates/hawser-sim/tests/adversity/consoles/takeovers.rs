@@ -162,6 +162,17 @@ fn a_controller_that_sends_but_does_not_hear_is_replaced_unless_the_standby_is_a
 }
 
 #[test]
+fn a_controller_that_does_not_hear_is_replaced_although_it_has_nothing_to_send() {
+    for (via, limit) in VIAS.into_iter().flat_map(|via| [(via, 500 * MS), (via, 2 * SECOND)]) {
+        let mut port = Port::open(lossless(1).all_via(via), 2, Some(limit));
+        port.fall_silent();
+        port.partition(A, [false, true]);
+        port.run(limit + SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B)], "{via:?}, {limit}");
+    }
+}
+
+#[test]
 fn a_cranes_own_outage_does_not_give_it_to_a_standby_that_knows_nothing_of_it() {
     for via in VIAS {
         let mut port = Port::open(lossless(1).all_via(via), 2, Some(SECOND));

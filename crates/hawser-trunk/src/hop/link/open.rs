@@ -2,10 +2,12 @@
 
 use std::borrow::Cow;
 
-use hawser_wire::format::trunk::{OwnRecord, Records, TrunkDatagram, covered_towards_client};
+use hawser_wire::format::trunk::{
+    HEAD_LEN, OwnRecord, Records, TrunkDatagram, covered_towards_client,
+};
 use hawser_wire::format::wire_len;
 use hawser_wire::replay::LossCounters;
-use hawser_wire::{DropReason, Received, Time, TimeDelta};
+use hawser_wire::{DropReason, Footprint, Received, Time, TimeDelta};
 
 use super::Link;
 use crate::hop::mtu::BASE_MTU;
@@ -87,14 +89,15 @@ impl Link {
             {
                 (self.local_ip, self.called_at) = (envelope.to, now);
             }
-            self.unacked.longest = self.unacked.longest.max(len);
+            self.note_length(len);
             self.unacked.is_news |= number > expected
-                || wire_len(self.address, len) > BASE_MTU
                 || (envelope.ecn_capable && !self.marks.is_trusted(now))
                 || now - self.unacked.ack_at > REFRESH_ACK_AFTER;
-            self.unacked.is_awaited |= number > expected || content.bytes.is_empty();
+            // A heartbeat has no records either, but no padding.
+            let is_probe = content.bytes.is_empty() && tagged.len() > HEAD_LEN;
+            self.unacked.is_awaited |= number > expected || is_probe;
             // Until a probe has its Ack, the other side may be splitting every record.
-            if content.bytes.is_empty() {
+            if is_probe {
                 self.unacked.ack_at = now;
             }
             let has_ecn = self.marks.handle_datagram(now, &envelope, number > expected);
@@ -109,6 +112,42 @@ impl Link {
             }
         }
         Ok(Opened { content, is_duplicate })
+    }
+
+    /// Opens a datagram that has come in the same way as the last, at the same reading of the clock. It must
+    /// have the next number, and only records of connections. For any other it returns `None`, and changes nothing.
+    #[inline(always)]
+    pub fn open_next<'a>(&mut self, bytes: &'a [u8], scratch: &mut Vec<u8>) -> Option<Records<'a>> {
+        let (datagram, number) = (TrunkDatagram::parse(bytes).ok()?, self.counters().next);
+        let is_next = datagram.expand_number(number) == number
+            && !(datagram.has_own || datagram.records.bytes().is_empty())
+            && self.wrong_tags < MAX_GUESSES
+            && self.incoming.verifies(
+                number,
+                if self.is_client {
+                    covered_towards_client(datagram.tagged, scratch)
+                } else {
+                    datagram.tagged
+                },
+                datagram.tag,
+            );
+        is_next.then(|| {
+            self.replay_window.record(number);
+            self.note_length(bytes.len());
+            datagram.records
+        })
+    }
+
+    pub fn leave_out_replays(&self, footprint: &mut Footprint) {
+        self.replay_window.leave_out_old(footprint);
+    }
+
+    #[inline(always)]
+    fn note_length(&mut self, len: usize) {
+        if len > self.unacked.longest {
+            self.unacked.longest = len;
+            self.unacked.is_news |= wire_len(self.address, len) > BASE_MTU;
+        }
     }
 
     /// Returns the records that are now whole, if any.

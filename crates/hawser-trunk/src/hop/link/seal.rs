@@ -7,7 +7,7 @@ use hawser_wire::format::trunk::{
     self, Ack, Part, RecordHead, TrunkDatagram, covered_towards_client,
 };
 use hawser_wire::format::{Kind, wire_len};
-use hawser_wire::{Outbox, Transmit};
+use hawser_wire::{Footprint, Outbox, Transmit};
 
 use super::{Link, Unacked};
 use crate::hop::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits};
@@ -25,6 +25,12 @@ pub struct Appender<'a> {
 }
 
 impl Appender<'_> {
+    /// See [`RecordHead::urgent`].
+    #[inline]
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        self.head.urgent = is_urgent;
+    }
+
     /// The [counted size](trunk::counted_size) of a record with a body of `len` bytes, or that of all its parts.
     #[inline]
     pub fn counted_size(&self, len: usize) -> usize {
@@ -79,6 +85,19 @@ impl Link {
         Appender { link: self, outbox, head, limits, overhead, room }
     }
 
+    /// Notes what its next records will touch.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(self);
+        self.packer.note_footprint(footprint);
+    }
+
+    /// The same, if it has none now.
+    pub fn note_sending(&self, footprint: &mut Footprint) {
+        let start = std::ptr::from_ref(self).addr();
+        footprint.add_addresses(start..start + std::mem::offset_of!(Self, called_at));
+        self.packer.note_first(footprint);
+    }
+
     /// Adds an Ack to the last record, if one is due.
     fn attach_ack(&mut self, outbox: &mut Outbox) {
         let Unacked { longest, has_seen_ecn, is_news, ack_at, .. } = self.unacked;
@@ -100,15 +119,26 @@ impl Link {
         self.unacked.is_awaited
     }
 
+    /// Sends a datagram with no records, unless the next packet number has moved on from `seen`. Returns the next number.
+    pub fn fill_pause(&mut self, seen: u64, socket: usize, outbox: &mut Outbox) -> u64 {
+        if self.packet_number == seen {
+            let head = TrunkDatagram::head(self.header, seen);
+            let datagram = [head, self.outgoing.short_tag(seen, &head)];
+            outbox.push(socket, self.address, self.local_ip, datagram.as_flattened());
+            self.packet_number += 1;
+        }
+        self.packet_number
+    }
+
     /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
     /// connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
         // The longest datagram, and its number. The search for the MTU learns nothing from the others.
         let (mut longest, mut packed, first) = ((0, 0), 0, outbox.transmits.len());
         let mut layouts = std::mem::take(&mut outbox.layouts);
-        let size = self.packer.lay_out(is_shared, &mut layouts);
+        self.packer.lay_out(is_shared, &mut layouts);
         for layout in layouts.drain(..) {
-            let place = self.packer.assemble(&layout, size, &mut outbox.bytes);
+            let place = self.packer.assemble(&layout, &mut outbox.bytes);
             packed += place.len();
             if place.len() > longest.0 {
                 longest = (place.len(), self.packet_number);

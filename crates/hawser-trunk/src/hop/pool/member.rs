@@ -5,6 +5,7 @@ use hawser_wire::{Time, TimeDelta};
 use super::{FAILOVER_AFTER, REPLACE_AFTER};
 use crate::RelayAddress;
 use crate::hop::client::{ClientContext, HopClient};
+use crate::hop::order;
 use crate::hop::trunks::Trunks;
 
 /// How long a relay that answers but does not deliver is the last choice. The time doubles with
@@ -91,6 +92,10 @@ impl Member {
         self.has_peer(now) && self.back_off_until <= now
     }
 
+    pub fn short_name(&self) -> u32 {
+        order::short_name(&self.relay.name)
+    }
+
     pub fn back_off(&mut self, now: Time) {
         if self.back_off_until <= now {
             self.back_off_for = (self.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
@@ -108,7 +113,7 @@ impl Member {
     pub fn faults(&self, now: Time) -> Option<Faults> {
         let client = self.client.as_ref()?;
         Some(Faults {
-            silent: !client.heard_within(now, FAILOVER_AFTER),
+            silent: client.has_failed || !client.heard_within(now, FAILOVER_AFTER),
             peer_absent: !client.status.peer_present,
             refusing: client.status.refusing || !self.listed,
             refusing_urgent: (client.status.refusing || !self.listed) && !client.status.only_urgent,

@@ -33,6 +33,11 @@ impl Ends {
         self.corrections(since)
     }
 
+    fn checked_until(&self) -> Time {
+        let epoch = self.ends[1].stats().receivers[0].epoch.unwrap();
+        self.ends[1].checked(self.now, epoch).unwrap().until
+    }
+
     fn corrections(&self, since: Time) -> Vec<Correction> {
         let all = self
             .told
@@ -80,6 +85,38 @@ fn a_correction_is_passed_on_once_and_also_if_its_own_frames_were_lost() {
     let [correction] = ends.tell(upstream, since)[..] else { panic!("{:?}", ends.told) };
     assert_eq!(correction.by, corrected_by);
     assert!(correction.until >= corrected_since + DEADLINE);
+}
+
+/// The forwarder gives up on a first sender that has died. Each frame rounds the same time anew.
+#[test]
+fn a_correction_of_what_the_forwarder_has_not_checked_names_nothing_that_is_checked_here() {
+    for micros in (0..1_000).step_by(250) {
+        let mut ends = Ends::forwarding();
+        ends.run(500, true);
+        let since = ends.now - TimeDelta::from_micros(micros);
+        let mut upstream = Upstream { unchecked_since: Some(since), ..Upstream::default() };
+        ends.tell(upstream, since);
+        let checked = ends.checked_until();
+        ends.now += TimeDelta::from_micros(400);
+        (upstream.corrected_by, upstream.corrected_since) = (DEADLINE, since);
+        upstream.unchecked_since = Some(ends.now);
+        let [correction] = ends.tell(upstream, since)[..] else { panic!("{:?}", ends.told) };
+        assert!(correction.since >= checked, "{micros}: {correction:?} before {checked:?}");
+    }
+}
+
+#[test]
+fn what_is_checked_stays_so_when_the_bound_of_the_forwarders_clock_falls() {
+    let mut ends = Ends::forwarding();
+    ends.run(500, true);
+    let since = ends.now;
+    ends.tell(Upstream { unchecked_since: Some(since), ..Upstream::default() }, since);
+    let checked = ends.checked_until();
+    ends.delay = |_, _| Some(WAY * 2);
+    ends.run(3_000, true);
+    let later = since + TimeDelta::from_millis(3);
+    ends.tell(Upstream { unchecked_since: Some(later), ..Upstream::default() }, since);
+    assert!(ends.checked_until() >= checked);
 }
 
 #[test]

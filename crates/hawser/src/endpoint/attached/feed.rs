@@ -339,7 +339,10 @@ mod tests {
     }
 
     fn fed(labels: &[Label]) -> (Feed, Writer) {
-        let memory = StreamMemory::create(Direction::Receive, TimeDelta::ZERO).unwrap().0;
+        let memory =
+            StreamMemory::create(Direction::Receive, TimeDelta::ZERO, hawser_proto::Rate(0))
+                .unwrap()
+                .0;
         let mut writer = Writer::new(memory.outbound());
         assert!(labels.iter().all(|label| writer.push(label, &[])) && writer.publish());
         (Feed::new(memory, 0), writer)

@@ -56,7 +56,12 @@ impl Link {
         rustix::net::connect(&**socket, &SocketAddrUnix::new(path)?)?;
         let before = now();
         // A service that refuses this user says why and hangs up at once, so this may fail.
-        socket::send(&**socket, &Request::Hello { version: VERSION }, &[bell.as_fd()]).ok();
+        socket::send(
+            &**socket,
+            &Request::Hello { version: VERSION, takes_any_size: true },
+            &[bell.as_fd()],
+        )
+        .ok();
         let mut link = Self {
             socket: socket.clone(),
             ahead: 0,
@@ -179,8 +184,7 @@ impl Link {
         files: Vec<OwnedFd>,
     ) -> io::Result<(Feed, Option<Outlet>)> {
         let [file] = socket::exactly(files)?;
-        let memory =
-            StreamMemory::open(file.as_fd(), stream.direction(), stream.deadline().into())?;
+        let memory = StreamMemory::open(file.as_fd(), stream.direction())?;
         let doorbell =
             (stream.direction() == Direction::Send).then(|| self.bind(slot)).transpose()?;
         let outlet = doorbell.map(|it| Outlet::new(memory.clone(), it, self.ahead));

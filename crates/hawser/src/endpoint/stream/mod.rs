@@ -350,6 +350,11 @@ impl Stream {
         }
     }
 
+    /// A sender sees a change before its event is listed, but both happen under one hold of the lock.
+    pub(super) fn wait_for_listing(&self) {
+        drop(self.lock());
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.state.lock()
     }

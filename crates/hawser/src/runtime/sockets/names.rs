@@ -110,29 +110,6 @@ impl Names {
         alias
     }
 
-    /// Adds the names that it does not know, each with the address that is in use there. Returns false, and adds
-    /// none, if the two give one address different aliases, or one alias to different names.
-    pub fn adopt(&mut self, other: &Self) -> bool {
-        let agrees = |(alias, name): (&SocketAddr, &Name)| {
-            let is_same = |own: &Name| own.in_use == name.in_use || own.has(&name.in_use);
-            self.aliases.get(&name.in_use).is_none_or(|it| it == alias)
-                && self.by_alias.get(alias).is_none_or(is_same)
-        };
-        if !other.by_alias.iter().all(agrees) {
-            return false;
-        }
-        for (&alias, name) in &other.by_alias {
-            let own = self.by_alias.entry(alias).or_insert_with(|| {
-                self.aliases.insert(name.in_use, alias);
-                Name { on_trial: Vec::new(), ..name.clone() }
-            });
-            own.lists.retain(|it| !name.lists.iter().any(|list| list.ptr_eq(it)));
-            own.lists.extend_from_slice(&name.lists);
-        }
-        self.translates |= other.translates;
-        true
-    }
-
     pub fn have_ipv6(&self) -> bool {
         let has_ipv6 = |it: &Name| it.in_use.is_ipv6() || it.all().iter().any(SocketAddr::is_ipv6);
         self.translates && self.by_alias.values().any(has_ipv6)
@@ -382,11 +359,5 @@ mod tests {
         drop(listing);
         let (other, _listing) = list(&mut names, &[low]);
         assert_eq!([one, other].map(|it| names.in_use(it)), [high, low]);
-
-        // A thread that starts only now has another alias for the first name.
-        let mut later = Names::default();
-        let (alias, _listing) = list(&mut later, &[middle, high]);
-        run(&mut later, alias, 1, Some(high));
-        assert!(!later.adopt(&names) && names.clone().adopt(&names));
     }
 }

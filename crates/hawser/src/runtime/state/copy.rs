@@ -1,12 +1,12 @@
 //! A listed crane's record in a file in memory, which outlasts its process but not a boot.
 //!
 //! ```text
-//! BOOT  FILE  NAME  TRACED
+//! BOOT  FILE  NAME  TRACED  PROTOCOL
 //! a line
 //! ```
 //!
-//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, and whether
-//! the key's [trace](super::trace) has the same command. A process locks the
+//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, whether
+//! the key's [trace](super::trace) has the same command, and the writer's version of the protocol. A process locks the
 //! copies of the cranes that it runs. A copy that is left behind under another key or id misses later commands, so
 //! it is [swept](sweep) away.
 
@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use hawser_io::{Uninherited, boot_files, boot_id, open_boot_file, remove_boot_file};
-use hawser_proto::Role;
+use hawser_proto::{PROTOCOL_VERSION, Role};
 use parking_lot::Mutex;
 
 use super::file::lock_soon;
@@ -72,6 +72,11 @@ impl BootCopy {
         line_in(self.file.as_ref()?, self.boot)
     }
 
+    /// What the `line` that it has means to this version of the protocol.
+    pub fn for_this_protocol(&self, line: Line) -> Line {
+        for_this_protocol(self.file.as_ref().map(|it| &***it), line)
+    }
+
     /// Whether its line went to the key's trace too.
     pub fn was_traced(&self) -> bool {
         self.file.as_ref().and_then(|it| word_in(it, 3)).is_some_and(|it| it == "1")
@@ -89,7 +94,7 @@ impl BootCopy {
         let copy = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
         let [file, name] = [self.owner.file, self.owner.name].map(Option::unwrap_or_default);
         let traced = u8::from(is_traced);
-        let row = format!("{:032x} {file:016x} {name:016x} {traced}", self.boot);
+        let row = format!("{:032x} {file:016x} {name:016x} {traced} {PROTOCOL_VERSION}", self.boot);
         let written = copy.write_all_at(format!("{row}\n{}", line.text()).as_bytes(), 0);
         written.inspect_err(|_| _ = copy.set_len(0))
     }
@@ -112,7 +117,7 @@ pub fn follow_new_keys(peers: &[PeerSettings]) {
         if let Some(Ok(Some(mut new))) = follower(&old).map(|it| BootCopy::open(it))
             && let (None, Some(line)) = (new.read(), line_in(&file, new.boot))
         {
-            new.write(&line, false).ok();
+            new.write(&for_this_protocol(Some(&file), line), false).ok();
         }
     }
 }
@@ -160,6 +165,11 @@ fn text_of(file: &File) -> String {
 
 fn word_in(file: &File, word: usize) -> Option<String> {
     text_of(file).lines().next()?.split(' ').nth(word).map(str::to_owned)
+}
+
+fn for_this_protocol(file: Option<&File>, line: Line) -> Line {
+    let version = file.and_then(|it| word_in(it, 4)?.parse().ok());
+    if version == Some(PROTOCOL_VERSION) { line } else { line.awaiting_upgrade() }
 }
 
 fn line_in(file: &File, boot: u128) -> Option<Line> {

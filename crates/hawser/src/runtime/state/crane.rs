@@ -164,7 +164,7 @@ impl CraneState {
             let may_be_old = (copy.was_traced() && traces[0].is_none())
                 || (version_1_ran_at > copy.written_at() && !line.is_early_grant())
                 || list.line(traced).follows(&list.line(list.record(&line)));
-            (!may_be_old).then_some(line)
+            (!may_be_old).then(|| copy.for_this_protocol(line))
         });
         // A crane with no list keeps no copy, so one from when it had a list would get out of date.
         store.copy.take_if(|_| peer.config.handover.is_none()).inspect(|it| it.remove());

@@ -220,6 +220,11 @@ impl Line {
         self.awaits_upgrade
     }
 
+    /// The same line, for a controller that was last heard in another version of the protocol.
+    pub fn awaiting_upgrade(self) -> Self {
+        Self { awaits_upgrade: matches!(self.standing, Standing::Held(_)), ..self }
+    }
+
     pub fn controller(&self) -> Option<hawser_proto::PublicKey> {
         self.standing.clone().controller()?.parse().ok()
     }
@@ -313,9 +318,8 @@ impl Line {
         };
         let entries = second.split(' ').filter(|it| it.contains(':'));
         let consoles = entries.map(Entry::parse).collect::<Option<_>>()?;
-        let awaits_upgrade = matches!(standing, Standing::Held(_));
         let term = Term(term.parse().ok()?);
-        Some(Self { term, standing, consoles, awaits_upgrade, ..Self::default() })
+        Some(Self { term, standing, consoles, ..Self::default() }.awaiting_upgrade())
     }
 }
 

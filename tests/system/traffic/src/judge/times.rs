@@ -1,9 +1,11 @@
 //! Whether each send was accounted for, and how long reports and recoveries took.
 
+use std::ops::Range;
+
 use super::outages::{self, Cause};
 use super::{Fate, Judge};
 use crate::limits::{LINK_DOWN, LINK_DOWN_IDLE, LOSS_REPORT, RESUME, SLOWEST_PATH};
-use crate::record::{LINK_DOWN as DOWN, LINK_UP, NEW_EPOCH, Source};
+use crate::record::{LINK_DOWN as DOWN, LINK_UP, NEW_EPOCH, Sink, Source};
 use crate::sys::MS;
 
 impl Judge<'_> {
@@ -13,6 +15,22 @@ impl Judge<'_> {
             self.resumes(id);
         }
         self.blackouts();
+    }
+
+    /// The sends that got their numbers only after their epoch's end. The log has those, and these clients get no frame.
+    fn lost_after_end(&self, id: usize) -> Vec<Range<i64>> {
+        let mut runs = Vec::new();
+        for epoch in &self.seen {
+            let Some((_, zero)) = epoch.origin.filter(|it| it.0 == id) else { continue };
+            let Sink { node, stream, crane, .. } = *epoch.sink;
+            for line in self.lives(node).flat_map(|life| self.lines(life, stream, crane)) {
+                if line.text("event") == "lost_after_end" && line.epoch() == epoch.id {
+                    let first = zero + line.number("first") as i64;
+                    runs.push(first..first + line.number("count") as i64);
+                }
+            }
+        }
+        runs
     }
 
     fn accounts(&mut self, id: usize) {
@@ -33,13 +51,15 @@ impl Judge<'_> {
             .filter(|it| (it.sink.stream, it.sink.crane) == (source.stream, source.crane));
         let mut unplaced: u64 = own.filter(|it| it.origin.is_none()).map(|it| it.lost).sum();
         // An unbroken run of sends with no number must begin at a restart. How soon it ends is P23's matter.
-        let mut excused = false;
+        let (mut excused, numbered_later) = (false, self.lost_after_end(id));
         for (index, send) in source.sends.iter().enumerate() {
             let place = |judge: &Self| judge.place(source.stream, source.crane, send.after);
             let fate = self.fates[id][index];
             excused = fate == Fate::Unknown && (excused || outages::holds(&restarts, send.after));
             if self.in_charge(source.node, send.after) && !overflowed {
-                let good = fate != Fate::Unknown || excused;
+                let good = fate != Fate::Unknown
+                    || excused
+                    || numbered_later.iter().any(|it| it.contains(&(index as i64)));
                 let is_unplaced = !good && unplaced > 0;
                 unplaced -= u64::from(is_unplaced);
                 let what = match is_unplaced {

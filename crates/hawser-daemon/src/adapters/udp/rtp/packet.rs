@@ -65,6 +65,12 @@ pub fn position(packet: &[u8]) -> Option<Position> {
     (first >> 6 == VERSION).then_some(Position { source, number, time })
 }
 
+/// The wall clock in the sender report with which a compound packet begins, in NTP's format.
+pub fn reported_clock(compound: &[u8]) -> Option<u64> {
+    let clock = compound.get(8..)?.first_chunk()?;
+    (compound[1] == SENDER_REPORT).then(|| u64::from_be_bytes(*clock))
+}
+
 /// A compound packet with both kinds of request, since an encoder may know only one.
 pub fn keyframe_request(camera: [u8; 4], number: u8) -> Vec<u8> {
     // It must differ from the camera's.
@@ -89,18 +95,21 @@ pub struct Translation {
     to: [u8; 4],
     numbers: u16,
     time: u32,
+    /// What it adds to the wall clock of sender reports, once there has been one.
+    pub clock: Option<u64>,
 }
 
 impl Translation {
     pub fn between(from: Position, to: Position) -> Self {
         let (numbers, time) =
             (to.number.wrapping_sub(from.number), to.time.wrapping_sub(from.time));
-        Self { from: from.source, to: to.source, numbers, time }
+        Self { from: from.source, to: to.source, numbers, time, clock: None }
     }
 
     pub fn reverse(self) -> Self {
-        let Self { from, to, numbers, time } = self;
-        Self { from: to, to: from, numbers: numbers.wrapping_neg(), time: time.wrapping_neg() }
+        let Self { from, to, numbers, time, clock } = self;
+        let (numbers, time) = (numbers.wrapping_neg(), time.wrapping_neg());
+        Self { from: to, to: from, numbers, time, clock: clock.map(u64::wrapping_neg) }
     }
 
     pub fn apply(self, Position { number, time, .. }: Position) -> Position {
@@ -123,11 +132,20 @@ impl Translation {
             words = rest;
             let Some((sender, body)) = body.split_first_mut() else { continue };
             match (self.rename(sender), kind, first & 0x1f, body) {
-                (true, SENDER_REPORT, _, [_, _, time, ..]) => self.shift_time(time),
+                (true, SENDER_REPORT, _, [high, low, time, ..]) => {
+                    let clock = u64::from(u32::from_be_bytes(*high)) << 32
+                        | u64::from(u32::from_be_bytes(*low));
+                    let clock = clock.wrapping_add(self.clock.unwrap_or(0));
+                    [*high, *low] = [(clock >> 32) as u32, clock as u32].map(u32::to_be_bytes);
+                    self.shift_time(time);
+                }
                 (_, SENDER_REPORT, _, [_, _, _, _, _, blocks @ ..])
                 | (_, RECEIVER_REPORT, _, blocks) => {
-                    for [source, _, highest, ..] in blocks.as_chunks_mut::<6>().0 {
-                        self.rename(source).then(|| self.shift_number(&mut highest[2..]));
+                    for [source, _, highest, _, last_report, _] in blocks.as_chunks_mut::<6>().0 {
+                        if self.rename(source) {
+                            self.shift_number(&mut highest[2..]);
+                            self.shift_echo(last_report);
+                        }
                     }
                 }
                 (_, TRANSPORT_FEEDBACK, NACK, [source, lost @ ..]) => {
@@ -150,6 +168,13 @@ impl Translation {
     fn shift_number(self, bytes: &mut [u8]) {
         let number = u16::from_be_bytes([bytes[0], bytes[1]]);
         bytes.copy_from_slice(&number.wrapping_add(self.numbers).to_be_bytes());
+    }
+
+    /// A receiver echoes the middle of the last report's clock, from which its sender has the round trip. Zero is none.
+    fn shift_echo(self, bytes: &mut [u8; 4]) {
+        if let (echo @ 1.., Some(clock)) = (u32::from_be_bytes(*bytes), self.clock) {
+            *bytes = echo.wrapping_add((clock >> 16) as u32).to_be_bytes();
+        }
     }
 
     fn shift_time(self, bytes: &mut [u8; 4]) {

@@ -27,6 +27,8 @@ const TIME_STRAYS: TimeDelta = TimeDelta::from_secs(1);
 /// The saved number is up to so far ahead, and is saved again when half of that is left. A player takes a step of
 /// under 3,000 for a loss (RFC 3550, appendix A.1).
 const LEAD: u16 = 2_900;
+/// NTP counts from 1900.
+const NTP_AT_UNIX_EPOCH: u64 = 2_208_988_800 << 32;
 
 /// A camera may send several sources to one port, such as video and FEC. Each follows the last camera's of its payload
 /// type, so there are at most 128.
@@ -169,6 +171,23 @@ impl Splice {
         is_new
     }
 
+    /// A player lines its streams up by the wall clocks in their sender reports. So each camera's is set to the desk's, at
+    /// its first report and after a step. Returns whether this one has changed a translation.
+    pub fn follow_clock(&mut self, compound: &[u8], sent_at: Time) -> bool {
+        let Some(reported) = packet::reported_clock(compound) else { return false };
+        let own = ntp_span((sent_at + self.ahead).as_nanos()).wrapping_add(NTP_AT_UNIX_EPOCH);
+        // The echo of a report has only its middle bits.
+        let ahead = own.wrapping_sub(reported) & !0xffff;
+        let strays = |known: u64| {
+            ahead.wrapping_sub(known).cast_signed().unsigned_abs()
+                > ntp_span(TIME_STRAYS.as_nanos())
+        };
+        let source =
+            self.sources.iter_mut().find(|it| it.is_taken && compound[4..8] == it.translation.from);
+        let clock = source.map(|it| &mut it.translation.clock).filter(|it| it.is_none_or(strays));
+        clock.map(|it| *it = Some(ahead)).is_some()
+    }
+
     /// Rewrites a camera's RTCP. Returns whether any of it is for the player, whose source outlasts the camera's. A report
     /// that comes before its camera's first picture cannot be translated.
     pub fn pass_rtcp(&self, compound: &mut Vec<u8>) -> bool {
@@ -192,6 +211,11 @@ impl Splice {
 
 fn ticks(time: TimeDelta, clock_rate: u64) -> u64 {
     time.as_micros().saturating_mul(clock_rate) / 1_000_000
+}
+
+/// In NTP's format, which has whole seconds in its upper half.
+fn ntp_span(nanos: u64) -> u64 {
+    ((u128::from(nanos) << 32) / 1_000_000_000) as u64
 }
 
 fn wall_ahead() -> TimeDelta {
@@ -514,6 +538,30 @@ mod tests {
             splice.begin_epoch();
             assert_eq!(pass(splice, b"CCCC", 5, 5, ms + 1).1, number + 2);
         }
+    }
+
+    #[test]
+    fn the_reports_of_all_cameras_have_the_desks_clock_and_each_camera_gets_its_own_back() {
+        let splice = &mut after(&[b"AAAA"], 6);
+        let mut report = |source: &[u8; 4], camera_s: u64, desk_s: u64, is_first: bool| {
+            if is_first {
+                splice.begin_epoch();
+                pass(splice, source, 0, 0, desk_s * 1_000);
+            }
+            let clock = (camera_s << 32).to_be_bytes();
+            let mut packet = [&b"\x80\xc8\0\x06"[..], source, &clock, b"timecounters"].concat();
+            splice.follow_clock(&packet, Time::from_nanos(desk_s * 1_000_000_000));
+            assert!(splice.pass_rtcp(&mut packet));
+            let mut answer =
+                [&b"\x81\xc9\0\x07PLAYAAAAlost"[..], &[0; 8], &packet[10..14], b"wait"].concat();
+            splice.translations()[0].reverse().apply_to_rtcp(&mut answer);
+            assert_eq!(answer[24..28], clock[2..6]);
+            (packet::reported_clock(&packet).unwrap() - NTP_AT_UNIX_EPOCH) >> 32
+        };
+        assert_eq!(report(b"BBBB", 5_000, 100, true), 100);
+        assert_eq!(report(b"BBBB", 5_005, 106, false), 105, "its own pace holds within a second");
+        assert_eq!(report(b"CCCC", 4_977, 107, true), 107);
+        assert_eq!(report(b"CCCC", 9_000, 112, false), 112, "its clock has been set");
     }
 
     #[test]

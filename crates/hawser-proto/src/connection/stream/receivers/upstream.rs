@@ -2,12 +2,12 @@
 
 use hawser_control::Record;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
+use hawser_wire::{Counted, StreamId, Time, TimeDelta, Upstream};
 
 use super::{Receiver, Receivers};
-use crate::Correction;
 use crate::clock::ClockBound;
 use crate::event_queue::EventQueue;
+use crate::{Correction, Epoch};
 
 /// A frame's times are rounded by up to this much.
 const ROUNDING: TimeDelta = TimeDelta::from_millis(1);
@@ -19,7 +19,7 @@ pub(super) struct Forwarded {
     /// The newest frame, and when it was written.
     told: (Upstream, Time),
     /// On the forwarder's clock and on this end's. It is converted only once, since a later pause of the forwarder
-    /// would move it.
+    /// would move it. It is no later than any frame can round that time, so a correction of it names nothing earlier.
     unchecked_since: Option<(Time, Time)>,
     /// A correction is also for the messages that were on their way, so it waits until then.
     waiting: Option<(Correction, Time)>,
@@ -63,12 +63,19 @@ impl Receivers {
         let (old, _) = std::mem::replace(&mut state.told, (new, written));
         let known = state.unchecked_since;
         (state.gives_up_at, self.awaits_upstream) = (Some(now + PATIENCE), true);
-        state.unchecked_since = new.unchecked_since.map(|since| {
-            known.filter(|it| since <= it.0 + ROUNDING).unwrap_or_else(|| (since, local(since)))
+        // The application may have been told so, and the bound may have fallen since.
+        let own = self.unchecked.iter().flatten().map(|it| it.since);
+        let checked_until = own.fold(known.map_or(Time::default(), |it| it.1), Time::min);
+        state.unchecked_since = new.unchecked_since.map(|it| it - ROUNDING).map(|since| {
+            let same = known.filter(|it| since <= it.0 + ROUNDING);
+            same.unwrap_or_else(|| (since, local(since).max(checked_until)))
         });
         if new.corrected_by > old.corrected_by {
             // The frames of earlier corrections may have been lost.
-            let since = local(new.corrected_since).min(known.map_or(now, |it| it.1));
+            let since = match known {
+                Some((there, here)) if there <= new.corrected_since => here,
+                _ => local(new.corrected_since).min(known.map_or(now, |it| it.1)),
+            };
             let mut all =
                 Correction { since, until: END_OF_TIME, by: new.corrected_by - old.corrected_by };
             let earlier = state.waiting.map(|it| it.0);
@@ -78,6 +85,30 @@ impl Receivers {
             state.waiting = Some((all, now + receiver.deadline));
             earlier.into_iter().for_each(|it| receiver.correct(it, events));
         }
+    }
+
+    /// A frame that newer ones have overtaken changes nothing.
+    pub fn handle_count(&mut self, number: StreamNumber, new: Counted) {
+        let Some(receiver) = self.receivers.iter_mut().find(|it| it.number() == Some(number))
+        else {
+            return;
+        };
+        let is_news = match (receiver.account.counted.map(|it| it.0), new) {
+            (Some(Counted::First(_)), _) => false,
+            (Some(Counted::Elsewhere(old)), Counted::Elsewhere(it)) => {
+                it.ahead_of(old).is_none_or(|it| it > 0)
+            }
+            _ => true,
+        };
+        if is_news {
+            receiver.account.counted = Some((new, true));
+        }
+    }
+
+    pub fn poll_count(&mut self, epoch: Epoch) -> Option<Counted> {
+        let receiver = self.receivers.iter_mut().find(|it| it.account.epoch() == epoch)?;
+        let (counted, is_news) = receiver.account.counted.as_mut()?;
+        std::mem::take(is_news).then_some(*counted)
     }
 
     pub fn set_onward(&mut self, stream: StreamId, time: TimeDelta) {
@@ -94,6 +125,10 @@ impl Receivers {
                 self.end_epochs(index, events);
             }
         }
+    }
+
+    pub fn end_epochs_of(&mut self, stream: StreamId, events: &mut EventQueue) {
+        self.position(stream).into_iter().for_each(|it| self.end_epochs(it, events));
     }
 
     pub fn has_origin(&self, stream: StreamId) -> bool {

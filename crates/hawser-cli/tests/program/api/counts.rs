@@ -1,0 +1,339 @@
+//! A recorder gets one number for each message of its crane, whatever becomes of the machines between them.
+
+use std::net::UdpSocket;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use hawser_testkit::{TIMEOUT, eventually};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::following::INVENTORY;
+use crate::accounts::status;
+use crate::background::Background;
+use crate::fixture::{Fixture, Service};
+use crate::namespace::{in_own_network, run};
+use crate::stalls::Stalls;
+
+const FILES: [&str; 6] = [
+    "centres/north/north-1",
+    "centres/south/south-1",
+    "cranes/crane-0007",
+    "desks/desk-0001",
+    "desks/desk-0002",
+    "desks/desk-0003",
+];
+const RELAY: &str = "relay fleet/relays/fibre-1.toml";
+const RTP_HEADER: &[u8] = b"\x80\x60\0\x01\0\0\0\0SSRC";
+const NORTH: usize = 0;
+const SOUTH: usize = 1;
+const CRANE: usize = 2;
+const FIRST_DESK: usize = 3;
+const RECORDER: usize = 5;
+
+struct Site {
+    camera: Option<Background>,
+    recording: UdpSocket,
+    nodes: [Service; 6],
+    relay: Service,
+    fixture: Fixture,
+}
+
+impl Site {
+    /// The camera starts once the recorder has the crane.
+    fn start(inventory: &str) -> Option<Self> {
+        in_own_network()?;
+        let fixture = Fixture::in_memory();
+        fixture.write("inventory.toml", inventory);
+        fixture.run("fleet inventory.toml --out fleet");
+        let mut site = Self {
+            camera: None,
+            recording: UdpSocket::bind("127.0.0.1:7430").unwrap(),
+            relay: fixture.start(RELAY),
+            nodes: std::array::from_fn(|node| start(&fixture, node)),
+            fixture,
+        };
+        site.recording.set_nonblocking(true).unwrap();
+        site.command(NORTH, "desk watch desk-0003 crane-0007");
+        eventually("the camera has an epoch", || !site.lines(CRANE, "new_epoch").is_empty());
+        let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut sent = 0u64..;
+        site.camera = Some(Background::repeat(move || {
+            // Until desk 1 has control, it refuses its commands.
+            for port in [7300, 7412] {
+                let message = [RTP_HEADER, &sent.next().unwrap().to_be_bytes()].concat();
+                camera.send_to(&message, ("127.0.0.1", port)).unwrap();
+            }
+            thread::sleep(Duration::from_millis(2));
+        }));
+        site.await_pictures();
+        Some(site)
+    }
+
+    fn command(&self, host: usize, words: &str) {
+        let words = format!("{words} --pid {}", self.nodes[host].pid());
+        eventually(&words, || self.fixture.command(&words).output().unwrap().status.success());
+    }
+
+    fn await_pictures(&self) {
+        await_messages(&self.recording);
+    }
+
+    /// Changes the inventory and the files, and reloads nothing.
+    fn edit(&self, from: &str, to: &str) {
+        self.fixture.edit("inventory.toml", from, to);
+        self.fixture.run("fleet inventory.toml --out fleet");
+    }
+
+    fn reload(&self, nodes: &[usize]) {
+        nodes
+            .iter()
+            .for_each(|&it| _ = self.fixture.run(&format!("reload {}", self.nodes[it].pid())));
+    }
+
+    /// Those about the video or its connection.
+    fn lines(&self, node: usize, event: &str) -> Vec<Value> {
+        self.lines_of(node, "video", event)
+    }
+
+    fn lines_of(&self, node: usize, stream: &str, event: &str) -> Vec<Value> {
+        let log = self.fixture.read(&format!("{node}.log"));
+        let lines = log.lines().filter_map(|it| serde_json::from_str::<Value>(it).ok());
+        lines
+            .filter(|it| {
+                it["stream"].as_str().is_none_or(|it| it == stream) && it["event"] == event
+            })
+            .collect()
+    }
+
+    fn sum(&self, node: usize, event: &str, key: &str) -> u64 {
+        self.lines(node, event).iter().flat_map(|it| it[key].as_u64()).sum()
+    }
+
+    fn expect_every_number_once(mut self) {
+        self.await_pictures();
+        self.camera = None;
+        self.nodes[CRANE].stop(Signal::TERM);
+        eventually("the recorder's last epoch has ended", || {
+            self.lines(RECORDER, "epoch_ended").len() == self.lines(RECORDER, "new_epoch").len()
+                || self.sum(RECORDER, "epoch_ended", "next")
+                    + self.sum(RECORDER, "lost_after_end", "count")
+                    >= self.sum(CRANE, "epoch_ended", "next")
+        });
+        let [sent, in_epochs] = [CRANE, RECORDER].map(|it| self.sum(it, "epoch_ended", "next"));
+        assert_eq!(in_epochs + self.sum(RECORDER, "lost_after_end", "count"), sent);
+    }
+}
+
+/// Desk 1 drives directly. Also returns the crane's reader of commands.
+fn driven() -> Option<(Site, UdpSocket)> {
+    driven_with(INVENTORY)
+}
+
+fn driven_with(inventory: &str) -> Option<(Site, UdpSocket)> {
+    let site = Site::start(&inventory.replace("ROUTE", "direct"))?;
+    let commands = UdpSocket::bind("127.0.0.1:7302").unwrap();
+    commands.set_nonblocking(true).unwrap();
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    await_messages(&commands);
+    Some((site, commands))
+}
+
+/// All that has come since the last call.
+fn read(socket: &UdpSocket) -> Vec<u64> {
+    let mut bytes = [0; 20];
+    std::iter::from_fn(|| {
+        socket.recv(&mut bytes).ok().map(|_| u64::from_be_bytes(*bytes.last_chunk().unwrap()))
+    })
+    .collect()
+}
+
+fn await_messages(socket: &UdpSocket) {
+    let mut all = (read(socket), Vec::new()).1;
+    eventually("messages come", || {
+        all.extend(read(socket));
+        all.len() >= 200
+    });
+    assert!(all.is_sorted_by(|one, next| one < next), "{all:?}");
+}
+
+fn start(fixture: &Fixture, node: usize) -> Service {
+    fixture.start_logging(&format!("endpoint fleet/{}.toml", FILES[node]), &format!("{node}.log"))
+}
+
+#[test]
+fn what_a_takeover_cuts_off_gets_numbers_at_a_desk() {
+    let Some(site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    site.nodes[NORTH].signal(Signal::KILL);
+    site.expect_every_number_once();
+}
+
+#[test]
+fn so_does_what_a_drain_a_take_and_a_restart_cut_off() {
+    let Some(mut site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    site.command(NORTH, "drain --console");
+    site.await_pictures();
+    site.nodes[NORTH].stop(Signal::TERM);
+    site.nodes[NORTH] = start(&site.fixture, NORTH);
+    site.command(NORTH, "take --taken");
+    site.await_pictures();
+    [SOUTH, NORTH].into_iter().for_each(|it| site.nodes[it].signal(Signal::KILL));
+    site.nodes[NORTH] = start(&site.fixture, NORTH);
+    site.expect_every_number_once();
+}
+
+#[test]
+fn a_recorder_keeps_its_epoch_through_every_switch_between_a_crane_and_the_copies_of_its_drivers() {
+    let Some((site, _)) = driven() else { return };
+    site.await_pictures();
+    site.command(NORTH, "desk control desk-0002 crane-0007");
+    site.await_pictures();
+    for signal in [Signal::STOP, Signal::CONT, Signal::KILL] {
+        site.nodes[FIRST_DESK + 1].signal(signal);
+        site.await_pictures();
+    }
+    for words in ["desk control desk-0001 crane-0007", "desk release desk-0001"] {
+        site.command(NORTH, words);
+        site.await_pictures();
+    }
+    assert_eq!(site.lines(RECORDER, "new_epoch").len(), 1);
+    site.expect_every_number_once();
+}
+
+#[test]
+fn the_copy_follows_a_takeover_and_a_crane_that_stops_while_it_is_driven_tells_its_last_number() {
+    let Some((site, _)) = driven() else { return };
+    site.nodes[NORTH].signal(Signal::KILL);
+    site.expect_every_number_once();
+}
+
+#[test]
+fn a_copy_that_does_not_come_gives_numbered_losses_and_an_alarm() {
+    let Some((site, commands)) = driven() else { return };
+    site.await_pictures();
+    run(
+        "nft 'table inet cut { chain c { type filter hook input priority 0; udp sport 7419 drop; }; }'",
+    );
+    eventually("the host raises it", || {
+        site.lines(NORTH, "alarm").iter().any(|it| it["alarm"] == "copy_missing")
+    });
+    for event in ["lost", "link_down"] {
+        eventually(event, || !site.lines(RECORDER, event).is_empty());
+    }
+    await_messages(&commands);
+    run("nft delete table inet cut");
+    site.expect_every_number_once();
+}
+
+#[test]
+fn a_drive_outlasts_the_rotation_of_its_pools_secret() {
+    let Some((mut site, commands)) = driven() else { return };
+    let stalls = Stalls::from_now();
+    site.edit("rate = ", "also_accept_version = 1, rate = ");
+    site.relay.reload().unwrap();
+    site.edit("also_accept_version = 1", "secret_version = 1, also_accept_version = 0");
+    site.reload(&[NORTH, SOUTH, CRANE]);
+    await_messages(&commands);
+    site.edit("also_accept_version = 0, ", "");
+    // A relay that runs on would keep the old tokens' attachments for some minutes.
+    site.relay.stop(Signal::TERM);
+    site.relay = site.fixture.start(RELAY);
+    await_messages(&commands);
+    let epochs = |stream| site.lines_of(FIRST_DESK, stream, "new_epoch").len();
+    assert_eq!((epochs("commands"), site.lines(FIRST_DESK, "desk").len()), (1, 1));
+    // If the relay takes 200 ms to come back, the crane rightly sends its video to the host meanwhile.
+    assert!(epochs("video") == 1 || stalls.may_have_come());
+}
+
+#[test]
+fn the_relays_end_the_drive_of_a_revoked_desk_with_no_host_and_take_that_desks_new_file() {
+    let Some((mut site, commands)) = driven() else { return };
+    [NORTH, SOUTH].into_iter().for_each(|it| site.nodes[it].signal(Signal::KILL));
+    await_messages(&commands);
+    site.edit("take_waiting", "revoked_desks = ['1']\ntake_waiting");
+    site.relay.reload().unwrap();
+    eventually("no more commands come", || {
+        read(&commands);
+        thread::sleep(Duration::from_secs(2));
+        read(&commands).is_empty()
+    });
+    site.nodes[FIRST_DESK].stop(Signal::TERM);
+    [NORTH, FIRST_DESK].into_iter().for_each(|it| site.nodes[it] = start(&site.fixture, it));
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    await_messages(&commands);
+}
+
+#[test]
+fn a_watcher_that_comes_during_a_direct_drive_gets_a_keyframe_and_no_losses() {
+    let keys = "rtp = true, crane_rtcp_gateway = '127.0.0.1:7305', from = \"crane\"";
+    let Some((site, _)) = driven_with(&INVENTORY.replace("from = \"crane\"", keys)) else { return };
+    let camera = UdpSocket::bind("127.0.0.1:7305").unwrap();
+    site.command(NORTH, "desk release desk-0003");
+    camera.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    while camera.recv(&mut [0]).is_ok() {}
+    let lost = site.sum(RECORDER, "lost", "count");
+    // What a full socket drops is a loss too, so it is read all the while.
+    let (recording, pictures) =
+        (site.recording.try_clone().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    read(&recording);
+    let recorded = pictures.clone();
+    let _recorder = Background::repeat(move || {
+        recorded.lock().unwrap().extend(read(&recording));
+        thread::sleep(Duration::from_millis(2));
+    });
+    site.command(NORTH, "desk watch desk-0003 crane-0007");
+    let mut request = [0; 32];
+    camera.set_read_timeout(Some(TIMEOUT)).unwrap();
+    camera.recv(&mut request).unwrap();
+    assert_eq!(&request[28..], b"\x84\xce\0\x04");
+    eventually("pictures come", || pictures.lock().unwrap().len() >= 200);
+    assert!(pictures.lock().unwrap().is_sorted_by(|one, next| one < next), "{pictures:?}");
+    assert_eq!(site.sum(RECORDER, "lost", "count"), lost);
+}
+
+/// The desk has named its last copies as late when it left the crane.
+#[test]
+fn what_a_desk_has_corrected_in_one_session_makes_nothing_late_in_the_next() {
+    let Some((mut site, _)) = driven() else { return };
+    site.await_pictures();
+    site.command(NORTH, "desk release desk-0001");
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    [SOUTH, NORTH].into_iter().for_each(|it| site.nodes[it].signal(Signal::KILL));
+    site.nodes[NORTH] = start(&site.fixture, NORTH);
+    (0..8).for_each(|_| site.await_pictures());
+    let epoch = &site.lines(RECORDER, "new_epoch").pop().unwrap()["epoch"];
+    let late = site.lines(RECORDER, "late");
+    assert!(late.iter().all(|it| it["epoch"] != *epoch), "{late:?}");
+}
+
+#[test]
+fn the_short_life_of_a_drives_tokens_is_no_reason_for_the_alert_about_expiry() {
+    let Some((site, _)) = driven() else { return };
+    let [of_crane, of_desk] =
+        [CRANE, FIRST_DESK].map(|it| status(site.nodes[it].pid()).tokens_expire);
+    assert_eq!(of_desk, Some(of_crane.unwrap()));
+}
+
+#[test]
+fn a_desk_that_comes_from_another_crane_makes_nothing_late_for_this_ones_watchers() {
+    let inventory = INVENTORY.replace("ROUTE", "direct").replace("\"7\"", "\"7-8\"");
+    let Some(site) = Site::start(&inventory) else { return };
+    let file = "fleet/cranes/crane-0008.toml";
+    site.fixture.edit(file, ":7300", ":7310");
+    let _other = site.fixture.start(&format!("endpoint {file}"));
+    let [camera, screen] = [0, 7420].map(|it| UdpSocket::bind(("127.0.0.1", it)).unwrap());
+    screen.set_nonblocking(true).unwrap();
+    let mut sent = 0u64..;
+    let _camera = Background::repeat(move || {
+        let message = [RTP_HEADER, &sent.next().unwrap().to_be_bytes()].concat();
+        camera.send_to(&message, "127.0.0.1:7310").unwrap();
+        thread::sleep(Duration::from_millis(2));
+    });
+    site.command(NORTH, "desk watch desk-0002 crane-0008");
+    site.command(NORTH, "desk control desk-0001 crane-0008");
+    await_messages(&screen);
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    (0..8).for_each(|_| site.await_pictures());
+    assert_eq!(site.lines(RECORDER, "late"), Vec::<Value>::new());
+}

@@ -1,0 +1,147 @@
+//! Numbers the messages that a crane has sent between two epochs of a desk's port.
+//!
+//! Its host tells the true end of an epoch if it can. But another host, or the crane itself, knows only where its own epoch
+//! begins in the crane's count.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hawser_proto::{Count, Epoch, Seq};
+
+/// A host that was out of reach may tell an epoch's last numbers only after further changes.
+const MOST_ENDED: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Ended {
+    /// Newest first.
+    epochs: VecDeque<End>,
+    /// That of the newest. Nothing is owed for the time between two assignments.
+    grant: u64,
+    /// The place after all the numbers that the application has had under that grant, if it is known.
+    reached: Option<Count>,
+}
+
+struct End {
+    epoch: Epoch,
+    /// The application has had the numbers below this.
+    next: Seq,
+    /// So many of those are for messages that came after its true end.
+    added: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Its numbers add to the place that has been reached.
+    Counted,
+    /// A later epoch's count has shown all that it lacked.
+    Complete,
+    Apart,
+}
+
+impl Ended {
+    /// Call it as an epoch begins.
+    pub fn set_grant(&mut self, grant: u64) {
+        if std::mem::replace(&mut self.grant, grant) != grant {
+            self.close(Stage::Apart);
+        }
+    }
+
+    /// `first` is the place of its number 0, if that has been told.
+    pub fn add(&mut self, epoch: Epoch, next: Seq, first: Option<Count>) {
+        self.reached = first.or(self.reached).map(|it| it.after(next.0));
+        self.epochs.truncate(MOST_ENDED - 1);
+        self.epochs.push_front(End { epoch, next, added: 0, stage: Stage::Counted });
+    }
+
+    /// What has been lost before the present epoch, which begins at `first`.
+    pub fn lost_before(&mut self, first: Count) -> Option<(Epoch, Range<Seq>)> {
+        let reached = self.reached;
+        let in_same_run = reached.and_then(|it| first.ahead_of(it));
+        self.close(if in_same_run.is_some() { Stage::Complete } else { Stage::Apart });
+        // All of another run was sent after the last epoch began.
+        let gap = in_same_run.or(reached.map(|_| first.before.cast_signed()))?;
+        let (count, last) =
+            (u64::try_from(gap).ok().filter(|&it| it > 0)?, self.epochs.front_mut()?);
+        let lost = last.next..Seq(last.next.0.saturating_add(count));
+        (last.next, last.added) = (lost.end, count);
+        Some((last.epoch, lost))
+    }
+
+    /// What the application has not had of the `numbers` that a stream has lost after its own end of an epoch. The port
+    /// may have ended that sooner.
+    pub fn lost_after_end(&mut self, epoch: Epoch, numbers: Range<Seq>) -> Option<Range<Seq>> {
+        let Some(end) = self.epochs.iter_mut().find(|it| it.epoch == epoch) else {
+            return Some(numbers);
+        };
+        let lost = Some(end.next..Seq(numbers.end.0.saturating_add(end.added)))
+            .filter(|it| !it.is_empty() && end.stage != Stage::Complete)?;
+        if end.stage == Stage::Counted {
+            self.reached = self.reached.map(|it| it.after(lost.end.0 - lost.start.0));
+        }
+        end.next = lost.end;
+        Some(lost)
+    }
+
+    fn close(&mut self, stage: Stage) {
+        self.reached = None;
+        self.epochs
+            .iter_mut()
+            .take_while(|it| it.stage == Stage::Counted)
+            .for_each(|it| it.stage = stage);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count(before: u64) -> Count {
+        Count { run: 7, before }
+    }
+
+    #[test]
+    fn the_losses_after_an_end_begin_where_the_desk_has_left_the_epoch() {
+        let mut ended = Ended::default();
+        for (epoch, next) in [(1, 91), (2, 5)] {
+            ended.add(Epoch(epoch), Seq(next), None);
+        }
+        for (epoch, first) in [(1, 91), (2, 5), (3, 116)] {
+            let lost = ended.lost_after_end(Epoch(epoch), Seq(116)..Seq(121));
+            assert_eq!(lost, Some(Seq(first)..Seq(121)));
+        }
+    }
+
+    /// The second epoch has ended before its count came.
+    #[test]
+    fn each_number_comes_once_whether_the_host_or_the_count_tells_first() {
+        let mut ended = Ended::default();
+        ended.add(Epoch(1), Seq(10), Some(count(100)));
+        ended.add(Epoch(2), Seq(3), None);
+        assert_eq!(ended.lost_after_end(Epoch(1), Seq(10)..Seq(12)), Some(Seq(10)..Seq(12)));
+        assert_eq!(ended.lost_before(count(120)), Some((Epoch(2), Seq(3)..Seq(8))));
+        assert_eq!(ended.lost_after_end(Epoch(1), Seq(12)..Seq(14)), None);
+    }
+
+    #[test]
+    fn nothing_is_counted_between_two_assignments() {
+        let mut ended = Ended::default();
+        ended.add(Epoch(1), Seq(10), Some(count(100)));
+        ended.set_grant(1);
+        assert_eq!(ended.lost_before(count(200)), None);
+        assert_eq!(ended.lost_after_end(Epoch(1), Seq(10)..Seq(12)), Some(Seq(10)..Seq(12)));
+    }
+
+    #[test]
+    fn the_start_of_a_cranes_next_run_is_counted_beside_the_end_of_its_last() {
+        let mut ended = Ended::default();
+        ended.add(Epoch(1), Seq(10), Some(count(100)));
+        assert_eq!(
+            ended.lost_before(Count { run: 8, before: 5 }),
+            Some((Epoch(1), Seq(10)..Seq(15)))
+        );
+        assert_eq!(ended.lost_after_end(Epoch(1), Seq(10)..Seq(12)), Some(Seq(15)..Seq(17)));
+        ended.add(Epoch(2), Seq(10), Some(Count { run: 8, before: 5 }));
+        assert_eq!(ended.lost_before(Count { run: 9, before: -3i64 as u64 }), None);
+    }
+}

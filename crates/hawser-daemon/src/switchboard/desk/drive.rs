@@ -1,0 +1,141 @@
+//! A desk's own connection to the crane that it drives.
+
+use std::sync::Arc;
+
+use hawser::config::{DriveSettings, EndpointSettings, PeerSettings, StreamSettings, Switched};
+use hawser::runtime::{PeerKey, StreamKey};
+use hawser_control::{Drive, NOBODY};
+use hawser_proto::{Epoch, Seq, TimeDelta};
+use parking_lot::Mutex;
+
+use super::super::access::Access;
+use super::super::note::End;
+use super::port::{Port, Stage};
+
+/// What a desk's present file says of direct drives, with one of its hosts. A reload replaces it.
+#[derive(Clone, Default)]
+pub(crate) struct DriveFile {
+    contents: Arc<Mutex<Contents>>,
+    /// The streams that a reload is on its way to.
+    wanted: Arc<Mutex<Vec<StreamSettings>>>,
+}
+
+type Contents = Option<Arc<(DriveSettings, PeerSettings)>>;
+
+#[derive(Default)]
+pub(super) struct OwnDrive {
+    file: DriveFile,
+    /// What the rules last said.
+    pub drive: Option<Drive>,
+    /// The worker's connection for that.
+    pub peer: Option<PeerKey>,
+    access: Option<Access>,
+    /// The file as the worker was last told, and whether anything else has changed since.
+    told: Contents,
+    pub has_news: bool,
+    /// The file's when that was last looked at.
+    last_distance: Option<TimeDelta>,
+    /// The crane of the last drive that it has written in, and the ends of that.
+    pub ends: (u16, Vec<End>),
+}
+
+impl DriveFile {
+    pub fn set(&self, settings: &EndpointSettings) {
+        let host = settings.peers.iter().find(|it| it.switched() == Some(Switched::Host));
+        *self.contents.lock() = settings.drive.clone().zip(host.cloned()).map(Arc::new);
+    }
+
+    /// Call it before a reload changes to these peers, and with none after that.
+    pub fn set_wanted(&self, peers: &[PeerSettings]) {
+        let hosts = peers.iter().filter(|it| it.switched() == Some(Switched::Host));
+        *self.wanted.lock() = hosts.flat_map(|it| it.streams.clone()).collect();
+    }
+}
+
+impl OwnDrive {
+    pub fn new(file: DriveFile) -> Self {
+        let own = Self { file, ..Self::default() };
+        Self { last_distance: own.distance(), ..own }
+    }
+
+    /// There is none unless this desk drives directly.
+    pub fn distance(&self) -> Option<TimeDelta> {
+        self.file.contents.lock().as_ref().map(|it| it.0.distance)
+    }
+
+    /// Whether a reload has changed that since the last call.
+    pub fn has_new_distance(&mut self) -> bool {
+        let distance = self.distance();
+        std::mem::replace(&mut self.last_distance, distance) != distance
+    }
+
+    /// The desk's number, which is the origin of its epochs at the crane.
+    pub fn number(&self) -> u16 {
+        self.told.as_ref().map_or(NOBODY, |it| it.1.number())
+    }
+
+    /// Whether its host says that the crane has no such stream.
+    pub fn lacks(&self, stream: &String) -> bool {
+        self.access.as_ref().is_some_and(|it| it.lacked.contains(stream))
+    }
+
+    /// Whether the worker has this peer because it was asked for a drive.
+    pub fn is_its(&self, peer: &PeerSettings) -> bool {
+        self.drive.is_some() && peer.streams.iter().all(|it| !it.carries_notes())
+    }
+
+    /// A reload may stop a port's last stream before it starts the same again. The drive's stream then keeps that port open.
+    pub fn hold(&self, port: &mut Port, leaving: StreamKey) {
+        if port.stage == Stage::Open
+            && port.streams == [leaving]
+            && self.file.wanted.lock().contains(&port.settings)
+        {
+            port.streams.extend(port.direct.filter(|&it| it != leaving));
+        }
+    }
+
+    /// Returns whether it is another drive, or none after one.
+    pub fn follow(&mut self, drive: Option<Drive>) -> bool {
+        let old = std::mem::replace(&mut self.drive, drive);
+        let is_other = old.map(|it| it.grant) != drive.map(|it| it.grant);
+        if is_other {
+            (self.access, self.peer, self.has_news) = (None, None, true);
+        }
+        is_other
+    }
+
+    /// Notes the end of an epoch of commands, of which the crane has not confirmed all.
+    pub fn note_end(&mut self, stream: &str, epoch: Epoch, next: Seq) {
+        let (crane, ends) = &mut self.ends;
+        ends.retain(|it| it.stream != stream);
+        ends.push(End { crane: *crane, stream: stream.into(), epoch: epoch.0, next: next.0 });
+    }
+
+    /// Call it with that of the host that has the crane.
+    pub fn set_access(&mut self, mut access: Access) {
+        if self.drive.is_some_and(|it| it.grant == access.grant) {
+            access.key = self.access.as_ref().and_then(|it| it.key.clone()).or(access.key);
+            self.has_news |= self.access.as_ref() != Some(&access);
+            self.access = Some(access);
+        }
+    }
+
+    /// Looks whether a reload has changed the file. Returns whether that no longer allows the present drive.
+    pub fn is_forbidden(&mut self) -> bool {
+        let file = self.file.contents.lock();
+        self.has_news |= file.as_ref().map(Arc::as_ptr) != self.told.as_ref().map(Arc::as_ptr);
+        self.drive.is_some() && file.is_none()
+    }
+
+    /// See [`Adapter::poll_drive`](hawser::runtime::Adapter::poll_drive).
+    pub fn poll(&mut self, ports: &[Port], crane: &str) -> Option<Option<PeerSettings>> {
+        std::mem::take(&mut self.has_news).then(|| {
+            self.told = self.file.contents.lock().clone();
+            let (own, host) = self.told.as_deref()?;
+            let open = ports.iter().filter(|it| it.stage == Stage::Open);
+            let streams = open.map(|it| it.settings.clone()).collect();
+            let name = format!("{crane}.drive");
+            Some(PeerSettings { name, streams, ..self.access.as_ref()?.settings(own, host)? })
+        })
+    }
+}

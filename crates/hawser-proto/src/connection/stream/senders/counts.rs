@@ -1,0 +1,60 @@
+//! Tells the peer where an epoch stands in its stream's count.
+
+use hawser_wire::format::control::StreamFrame;
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::{Counted, Seq, StreamId, Time, TimeDelta};
+
+use super::Senders;
+
+/// The frame gets no answer of its own. It is repeated for so long, and then until a later message has been tallied.
+const REPEAT_FOR: TimeDelta = TimeDelta::from_secs(1);
+
+pub(super) struct Told {
+    stream: StreamId,
+    number: StreamNumber,
+    counted: Counted,
+    /// The epoch's next number when it was set.
+    next: Seq,
+    until: Time,
+}
+
+impl Senders {
+    /// See [`Connection::set_count`](crate::Connection::set_count).
+    pub fn set_count(&mut self, now: Time, stream: StreamId, counted: Counted) {
+        let open = self.position(stream).and_then(|it| self.senders[it].stream());
+        let told = open.map(|it| Told {
+            stream,
+            number: it.parameters.number,
+            counted,
+            next: it.next_seq(),
+            until: now + REPEAT_FOR,
+        });
+        self.counts.retain(|it| it.stream != stream);
+        self.counts.extend(told);
+    }
+
+    /// Forgets those that the peer has, and those whose epochs have ended.
+    pub(super) fn review_counts(&mut self, now: Time) {
+        let mut counts = std::mem::take(&mut self.counts);
+        counts.retain(|told| {
+            self.epoch_of(told).is_some_and(|it| now < told.until || it.tally().next <= told.next)
+        });
+        self.counts = counts;
+    }
+
+    pub(super) fn count_frames(&self, now: Time) -> impl Iterator<Item = StreamFrame> {
+        let is_due = move |told: &&Told| {
+            self.epoch_of(told).is_some_and(|it| now < told.until || it.next_seq() > told.next)
+        };
+        self.counts
+            .iter()
+            .filter(is_due)
+            .map(|it| StreamFrame::Count { number: it.number, counted: it.counted })
+    }
+
+    fn epoch_of(&self, told: &Told) -> Option<&super::SendStream> {
+        self.senders[self.position(told.stream)?]
+            .stream()
+            .filter(|it| it.parameters.number == told.number)
+    }
+}
