@@ -31,16 +31,27 @@ impl From<Time> for Given {
 pub struct Date {
     /// When it was given.
     pub given: Given,
-    /// It lay in the queue of this host's listener. Those that lie there together count in the order in which they are read.
-    pub was_queued: bool,
+    /// It lay in the queue of this listener of the host's, and left that at its latest time. A queue keeps its order.
+    pub queued_at: Option<Listener>,
+}
+
+/// Where a host accepts commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Listener {
+    /// Its Unix socket.
+    Local,
+    /// Its port for other machines.
+    Network,
 }
 
 impl Date {
     /// Whether this command may undo the `last`.
     pub fn follows(self, last: Self) -> bool {
         let Given { earliest, latest } = last.given;
-        self.given.earliest + SAME_TIME
-            >= if self.was_queued && last.was_queued { earliest } else { latest }
+        match self.queued_at.is_some() && self.queued_at == last.queued_at {
+            true => self.given.latest >= latest && self.given.earliest + SAME_TIME >= earliest,
+            false => self.given.earliest + SAME_TIME >= latest,
+        }
     }
 
     /// Whether this is surely a later command than the `other`, and not the same one as another party has dated it.
@@ -58,7 +69,7 @@ impl Date {
 
 impl From<Given> for Date {
     fn from(given: Given) -> Self {
-        Self { given, was_queued: false }
+        Self { given, queued_at: None }
     }
 }
 
@@ -66,20 +77,28 @@ impl From<Given> for Date {
 /// states, if it has one.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival {
+    /// The one that has accepted it.
+    pub listener: Listener,
     /// The client had not connected before this. There is none if it has given up.
     pub connected_after: Option<Time>,
     /// It had connected by this time. The kernel knows that of a TCP connection, even if the process stood still.
     pub connected_by: Time,
-    /// A time after it connected, and before this process read its request.
+    /// A time after it connected, and before this process read its request. It rises in the order of the listener's queue.
     pub accepted_at: Time,
     /// The start of a recent stall of this process. If all the machine stood still, the client may have been trying since then.
     pub stalled_from: Option<Time>,
 }
 
 impl Arrival {
-    /// Of a connection that the kernel does not date, such as one of a Unix socket.
+    /// Of a connection at the Unix socket, which the kernel does not date.
     pub fn between(connected_after: Option<Time>, accepted_at: Time) -> Self {
-        Self { connected_after, connected_by: accepted_at, accepted_at, stalled_from: None }
+        Self {
+            listener: Listener::Local,
+            connected_after,
+            connected_by: accepted_at,
+            accepted_at,
+            stalled_from: None,
+        }
     }
 
     /// The last time at which the command may start.
@@ -98,7 +117,7 @@ impl Arrival {
         };
         match stated {
             Some(it) => Given::from(it.min(given.latest)).into(),
-            None => Date { given, was_queued: waited_from.is_some() },
+            None => Date { given, queued_at: waited_from.map(|_| self.listener) },
         }
     }
 
@@ -112,8 +131,8 @@ impl Arrival {
     /// The same for a crane's release. One that lay in the listener's queue with no date counts as given when it
     /// connected. A take that lay there with none may be older, and so loses.
     pub fn of_crane_release(self, stated: Option<Time>) -> Given {
-        let Date { given, was_queued } = self.of_desk_release(stated);
-        if was_queued { self.connected_by.into() } else { given }
+        let Date { given, queued_at } = self.of_desk_release(stated);
+        if queued_at.is_some() { self.connected_by.into() } else { given }
     }
 }
 
@@ -141,6 +160,18 @@ mod tests {
     fn commands_that_have_waited_together_keep_their_order() {
         let first = in_a_pause(1_100).of_grant(None);
         assert!(in_a_pause(1_900).of_desk_release(None).follows(first));
+    }
+
+    #[test]
+    fn a_command_that_has_waited_undoes_none_that_lay_behind_it_or_in_another_queue() {
+        let older = in_a_pause(1_100);
+        let newer = Arrival { accepted_at: at(2_001), ..in_a_pause(1_700) };
+        let elsewhere = Arrival { listener: Listener::Network, ..newer };
+        for date_of in [Arrival::of_grant, Arrival::of_desk_release] {
+            assert!(date_of(newer, None).follows(older.of_grant(None)));
+            assert!(!date_of(older, None).follows(newer.of_grant(None)));
+            assert!(!date_of(elsewhere, None).follows(older.of_grant(None)));
+        }
     }
 
     #[test]

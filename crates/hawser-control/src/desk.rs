@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use hawser_wire::{Time, TimeDelta};
 
-use crate::note::{Age, Ended, Holding, Service, Verb};
-use crate::{Assignment, Cause, Claim, Date, Grant, Mode, Offer};
+use crate::note::{Age, Holding, Service, Stay, Terms, Verb};
+use crate::{Assignment, Cause, Claim, Date, Given, Grant, Mode, Offer};
 
 /// A message is waited out for its deadline and one part in so many more, which covers the clocks' drift.
 const SPARE_PARTS: u64 = 8;
@@ -25,7 +25,13 @@ pub struct Desk<H> {
     told: (Holding, Option<H>, u64),
     /// The last command that it has obeyed, and the host that has brought it.
     last: (Date, Option<H>),
+    /// When that command came.
+    obeyed_at: Time,
     hosts: BTreeMap<H, Link>,
+    /// What its file calls each host. A reload can give a name another connection.
+    names: BTreeMap<H, String>,
+    /// The last host that has served its assignment, and the crane's stay there.
+    served_by: Option<(String, Option<Stay>)>,
     /// Each grant whose commands a crane may still deliver, and since when it has written none. The grant of an earlier
     /// process is not known.
     in_flight: BTreeMap<Option<Grant>, Option<Time>>,
@@ -70,8 +76,22 @@ struct Link {
 impl<H> Default for Desk<H> {
     fn default() -> Self {
         let (holding, route, has_crane, heard, cause, last, hosts, in_flight) = Default::default();
+        let (obeyed_at, names, served_by) = Default::default();
         let told = (Holding::default(), None, 1);
-        Self { holding, route, has_crane, heard, cause, told, last, hosts, in_flight }
+        Self {
+            holding,
+            route,
+            has_crane,
+            heard,
+            cause,
+            told,
+            last,
+            obeyed_at,
+            hosts,
+            names,
+            served_by,
+            in_flight,
+        }
     }
 }
 
@@ -79,6 +99,33 @@ impl<H: Copy + Ord> Desk<H> {
     /// One whose earlier process may have driven any crane until `now`.
     pub fn restarted(now: Time) -> Self {
         Self { in_flight: [(None, Some(now))].into(), ..Self::default() }
+    }
+
+    /// Call it before anything of that host.
+    pub fn add_host(&mut self, host: H, name: &str) {
+        self.names.insert(host, name.into());
+    }
+
+    /// Its connection has gone. A reload may be about to start another.
+    pub fn remove_host(&mut self, host: H) {
+        self.end_session(host);
+        self.names.remove(&host);
+    }
+
+    /// Call it while no reload is under way. A desk does not wait for the crane of a host that has left its file.
+    /// Returns whether it has lost its crane.
+    pub fn check_hosts(&mut self) -> bool {
+        let has_left = |it: &mut (String, _)| self.names.values().all(|name| *name != it.0);
+        let loses_it = self.served_by.take_if(has_left).is_some() && !self.is_served();
+        if loses_it {
+            self.lose_crane();
+            self.publish();
+        }
+        loses_it
+    }
+
+    fn was_served_by(&self, host: H) -> bool {
+        self.served_by.as_ref().is_some_and(|it| self.names.get(&host) == Some(&it.0))
     }
 
     /// Call it after each event. No crane delivers a command after this `deadline`, so that ends a wait for its word.
@@ -136,44 +183,65 @@ impl<H: Copy + Ord> Desk<H> {
         link.seen = offer.seen;
         let terms = &offer.terms;
         link.release = terms.command.filter(|it| it.0 == Verb::Release).map(|it| it.1);
-        if let Some((verb, ticket)) = terms.command.filter(|it| known < it.1)
-            && !self.obey(host, verb, offer.age.date(sent_at), terms.service.as_ref())
-        {
-            self.hosts.entry(host).or_default().refused = ticket;
+        let date = offer.age.date(sent_at);
+        if let Some((verb, ticket)) = terms.command.filter(|it| known < it.1) {
+            match self.may_obey(host, verb, date, terms.may_end_drive) {
+                true => self.obey(host, (verb, date, sent_at), terms.service.as_ref()),
+                false if self.assignment().is_none() && verb == Verb::Release => {}
+                false => self.hosts.entry(host).or_default().refused = ticket,
+            }
         }
-        // An end that has not reached the crane may be that of a host which has lost it. So it undoes no later command, and
-        // unless it is a release, nothing that another host serves.
-        let is_old = self.last.1 != Some(host) && self.last.0.is_after(offer.age.date(sent_at));
-        let is_elsewhere = self.route.is_some_and(|it| it.host != host);
-        let counts =
-            |it: &&Ended| it.at_crane || !(is_old || (is_elsewhere && it.cause != Cause::Released));
-        for ended in terms.ended.iter().filter(counts) {
+        // An end that has not reached the crane may be that of a host which has lost it, or of a command that is refused.
+        let is_old = self.last.1 != Some(host) && self.last.0.is_after(date);
+        let is_refused = terms.command.is_some_and(|it| it.1 == self.hosts[&host].refused);
+        let is_believed = self.was_served_by(host) && !is_old && !is_refused;
+        for ended in terms.ended.iter().filter(|it| it.at_crane || is_believed) {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
                 self.give_up(ended.cause);
-                // If the crane has left its host's file, nobody may be left to ask it.
-                self.holding.leaving.take_if(|_| ended.cause == Cause::CraneGone);
             }
             if ended.at_crane {
                 self.holding.leaving.take_if(|it| it.grant == ended.grant);
                 self.in_flight.remove(&Some(ended.grant));
             }
         }
+        let stay = self.stay_in(terms);
+        if self.was_served_by(host)
+            && self.served_by.iter().any(|it| stay.is_some() && stay != it.1)
+        {
+            self.lose_crane();
+        }
         let own = self.assignment().map(|it| it.grant);
         match terms.service.as_ref().filter(|it| Some(it.assignment.grant) == own) {
-            Some(service) => self.take_service(host, service, known < service.began),
+            Some(service) => self.take_service(host, service, stay, known < service.began),
             None => self.lose_route(host),
         }
         self.publish();
         offer.wants_reply
     }
 
-    /// Returns false if a later command has overtaken this one.
-    fn obey(&mut self, host: H, verb: Verb, date: Date, service: Option<&Service>) -> bool {
-        let (last, by) = self.last;
-        // A host orders its own commands, and knows more of their dates.
-        if by != Some(host) && !date.follows(last) {
-            return verb == Verb::Release && self.assignment().is_none();
-        }
+    fn stay_in(&self, terms: &Terms) -> Option<Stay> {
+        terms
+            .stay
+            .filter(|it| self.assignment().is_some_and(|own| own.grant == it.0))
+            .map(|it| it.1)
+    }
+
+    fn may_obey(&self, host: H, verb: Verb, date: Date, may_end_drive: bool) -> bool {
+        let (own, (last, by)) = (self.assignment(), self.last);
+        let is_in_order = match verb {
+            // It may come hours late, so it must surely have been given after a grant that its host did not know of.
+            Verb::LateRelease(grant) if own.is_some_and(|it| Some(it.grant) != grant) => {
+                Date::from(Given::from(date.given.earliest))
+                    .is_after(Given::from(self.obeyed_at).into())
+            }
+            // A host orders its own commands, and knows more of their dates.
+            _ => by == Some(host) || date.follows(last),
+        };
+        is_in_order && (may_end_drive || own.is_none_or(|it| it.mode == Mode::Watch))
+    }
+
+    fn obey(&mut self, host: H, (verb, date, at): (Verb, Date, Time), service: Option<&Service>) {
+        self.obeyed_at = at;
         self.last.0.advance(date);
         if self.last.0 == date {
             self.last.1 = Some(host);
@@ -181,21 +249,21 @@ impl<H: Copy + Ord> Desk<H> {
         match (verb, service.map(|it| &it.assignment), &mut self.holding.assignment) {
             (Verb::Assign, Some(new), _) => {
                 self.holding = Holding { assignment: Some(new.clone()), ..Holding::default() };
-                self.route = None;
+                (self.route, self.served_by) = (None, None);
             }
             (Verb::Repeat, Some(new), Some(own)) if new.grant == own.grant => {
                 own.operator.clone_from(&new.operator);
             }
-            (Verb::Release, ..) => self.give_up(Cause::Released),
+            (Verb::Release | Verb::LateRelease(_), ..) => self.give_up(Cause::Released),
             _ => {}
         }
-        true
     }
 
-    fn take_service(&mut self, host: H, service: &Service, is_new: bool) {
+    fn take_service(&mut self, host: H, service: &Service, stay: Option<Stay>, is_new: bool) {
         let Some(own) = &mut self.holding.assignment else { return };
         if is_new {
             self.route = Some(Route { host, began: service.began, crane: own.crane, sends: false });
+            self.served_by = self.names.get(&host).map(|it| (it.clone(), stay));
         }
         if let Some(route) = self.route.as_mut().filter(|it| it.host == host) {
             if service.assignment.mode == Mode::Watch {
@@ -224,12 +292,18 @@ impl<H: Copy + Ord> Desk<H> {
         self.publish();
     }
 
+    /// The crane has left its host's file, so nobody may be left to ask it.
+    fn lose_crane(&mut self) {
+        self.give_up(Cause::CraneGone);
+        self.holding.leaving = None;
+    }
+
     fn give_up(&mut self, cause: Cause) {
         let Some(own) = self.holding.assignment.take() else { return };
         let leaving = Some(own).filter(|it| it.mode == Mode::Control);
         let was_released = cause == Cause::Released;
         self.holding = Holding { leaving, was_released, ..Holding::default() };
-        (self.route, self.cause) = (None, cause);
+        (self.route, self.served_by, self.cause) = (None, None, cause);
     }
 
     /// Call it at each report of a host's link, which begins each session too. A grant that is not confirmed yet waits for
@@ -286,6 +360,7 @@ impl<H: Copy + Ord> Desk<H> {
             wants_reply: seen != self.told.2,
             holding: self.holding.clone(),
             is_here: route.is_some(),
+            was_here: self.was_served_by(host),
             is_ready: route.is_some_and(|it| has_epochs || !(it.sends || self.drive().is_some())),
             refused,
             age: Age::of(now, self.last.0),

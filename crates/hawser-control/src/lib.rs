@@ -28,10 +28,12 @@ mod note;
 mod order;
 mod record;
 
-pub use date::{Arrival, Date, Given, STARTS_WITHIN};
+pub use date::{Arrival, Date, Given, Listener, STARTS_WITHIN};
 pub use desk::{Desk, Drive, Route};
 pub use hawser_wire::format::record::{DriveTerms, Grant};
-pub use host::{Assign, COMMAND_WITHIN, CommandId, Direct, Effect, Host, Listing, Refusal};
+pub use host::{
+    Assign, COMMAND_WITHIN, CommandId, Direct, Effect, Host, Listing, Refusal, Release,
+};
 pub use note::{Assignment, Cause, Claim, Mode, NOTE_DEADLINE, Offer};
 pub use order::{KeptRelease, Order, OutOfOrder};
 pub use record::{NOBODY, Record, SessionStart};

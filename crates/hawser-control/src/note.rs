@@ -105,9 +105,21 @@ pub struct Offer {
 pub(crate) struct Terms {
     /// With the ticket that has first brought it. A desk obeys it only then.
     pub command: Option<(Verb, u64)>,
+    /// Otherwise a desk that controls a crane refuses the command.
+    pub may_end_drive: bool,
     pub service: Option<Service>,
     /// The last grants that the host has ended, or has found ended.
     pub ended: Vec<Ended>,
+    /// That of the crane of this grant, unless it has been in the host's file since the host started.
+    pub stay: Option<(Grant, Stay)>,
+}
+
+/// A crane's time in a host's file. Only the desk knows whether that host was the last to serve it, and in which stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Stay {
+    /// A reload has added the crane. The number differs each time.
+    Since(u64),
+    Over,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,6 +129,8 @@ pub(crate) enum Verb {
     /// Keep it, with its new operator.
     Repeat,
     Release,
+    /// The same after its command has ended, with the grant that the host knew of.
+    LateRelease(Option<Grant>),
 }
 
 /// The host passes on the streams of this assignment, if the desk holds it.
@@ -154,6 +168,8 @@ pub struct Claim {
     pub(crate) holding: Holding,
     /// The reader's service is the one that it has taken.
     pub(crate) is_here: bool,
+    /// The reader was the last to serve its assignment.
+    pub(crate) was_here: bool,
     /// Its send streams have their epochs of that service, or need none.
     pub(crate) is_ready: bool,
     /// The ticket of the reader's last command that a later one had overtaken.

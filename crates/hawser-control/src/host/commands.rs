@@ -1,9 +1,11 @@
-//! Assignments and releases, from their start to their outcome.
+//! Assignments, and all commands from their start to their outcome.
+
+use std::collections::BTreeSet;
 
 use hawser_wire::format::record::{DriveTerms, Grant, Verb as Request};
 use hawser_wire::{Group, PublicKey, Time, TimeDelta};
 
-use super::cranes::{Driver, Queued};
+use super::cranes::Driver;
 use super::desks::Desk;
 use super::service::{Service, Step};
 use super::{Effect, Host};
@@ -29,6 +31,8 @@ pub struct Assign {
     pub direct: Option<Direct>,
     /// It fails if another desk drives the crane.
     pub if_free: bool,
+    /// Otherwise it fails if the desk controls a crane.
+    pub may_end_drive: bool,
     /// Its connection hears the crane just now.
     pub hears_crane: bool,
     /// The person at the desk.
@@ -65,6 +69,8 @@ pub enum Refusal {
     NotFree(u16),
     /// The same, and the caller may not change that desk.
     MayNotDisplace(u16),
+    /// The desk controls a crane, and the caller may change only a watcher.
+    Controls,
     /// A later command has come first.
     TooOld,
     /// The command had begun, so the desk may have lost its former crane, and the crane its former driver.
@@ -83,6 +89,15 @@ pub(super) struct Command {
     pub ticket: Option<u64>,
     /// That of a repeat.
     pub operator: Option<String>,
+    pub may_end_drive: bool,
+    /// Only an answer to a later question is a word on this command.
+    pub last_question: u64,
+    /// The cranes that a release has asked for that.
+    pub awaited: BTreeSet<u16>,
+    /// A release has ended a grant before the desk has judged it.
+    pub has_acted: bool,
+    /// The same assignment was given again meanwhile. Each of these goes on as a repeat, since this one's date is on its way.
+    repeats: Vec<(CommandId, (Date, Time))>,
 }
 
 impl Desk {
@@ -108,6 +123,7 @@ impl Host {
             mode,
             direct,
             if_free,
+            may_end_drive,
             hears_crane,
             operator,
             date,
@@ -116,11 +132,12 @@ impl Host {
         let desk = self.desks.get(&number).ok_or(Refusal::DeskUnheard)?;
         let crane = self.cranes.get(&to).ok_or(Refusal::CraneUnheard)?;
         let controls = mode == Mode::Control;
+        let is_overtaken = controls && !date.follows(crane.commanded);
         if controls && !desk.may_control {
             return Err(Refusal::OnlyWatches);
-        } else if !date.follows(desk.commanded)
-            || (controls && !if_free && !date.follows(crane.commanded))
-        {
+        } else if !may_end_drive && desk.controls() {
+            return Err(Refusal::Controls);
+        } else if !date.follows(desk.commanded) || (is_overtaken && !if_free) {
             return Err(Refusal::TooOld);
         } else if !desk.is_heard {
             return Err(Refusal::DeskUnheard);
@@ -139,6 +156,7 @@ impl Host {
         match displaced.iter().chain(&outbid).find(|it| if_free || !may_displace(it.desk)) {
             Some(it) if if_free => return Err(Refusal::NotFree(it.desk)),
             Some(it) => return Err(Refusal::MayNotDisplace(it.desk)),
+            None if is_overtaken => return Err(Refusal::TooOld),
             None => {}
         }
         let is_same = |Service { is_listed, assignment: it, .. }: &Service| {
@@ -152,17 +170,16 @@ impl Host {
         });
         let name = crane.name.clone();
         self.desk(number).commanded.advance(date);
+        self.desk(number).release = None;
         if controls {
             self.crane(to).commanded.advance(date);
         }
         outbid.into_iter().for_each(|it| self.end_drive(it, Cause::Displaced));
         if is_under_way {
-            self.desk(number).command.iter_mut().for_each(|it| it.ids.push(id));
+            let command = self.desk(number).command.iter_mut();
+            command.for_each(|it| it.repeats.push((id, (date, fails_at))));
         } else if is_repeat {
-            // It ends no epoch. But it counts as a later command, so the crane and the desk must hear of it.
-            let grant = self.service(number).expect("it is repeated").assignment.grant;
-            self.request(to, Request::Repeat, number, grant);
-            self.start(number, id, Verb::Repeat, (date, fails_at)).operator = operator;
+            self.repeat(number, id, (date, fails_at), operator);
         } else {
             // A direct drive takes round trips to begin, so the last driver goes on meanwhile.
             if let Some(driver) = displaced.filter(|_| direct.is_none()) {
@@ -179,10 +196,23 @@ impl Host {
             let terms =
                 direct.map(|Direct { key, distance }| DriveTerms { key, version, distance, until });
             self.grant(number, assignment, terms);
-            self.start(number, id, Verb::Assign, (date, fails_at));
+            self.start(number, id, Verb::Assign, (date, fails_at), may_end_drive);
         }
         self.follow(now, number);
         Ok(())
+    }
+
+    /// It ends no epoch. But it counts as a later command, so the crane and the desk must hear of it.
+    fn repeat(
+        &mut self,
+        number: u16,
+        id: CommandId,
+        times: (Date, Time),
+        operator: Option<String>,
+    ) {
+        let &Assignment { crane, grant, .. } = self.assignment(number).expect("it is repeated");
+        self.request(crane, Request::Repeat, number, grant);
+        self.start(number, id, Verb::Repeat, times, true).operator = operator;
     }
 
     /// A direct drive's connection is named by the low bits of its grant, and runs beside the last one for a moment.
@@ -221,38 +251,6 @@ impl Host {
         self.begin(desk, Service::new(assignment, Cause::Assigned));
     }
 
-    /// Starts a release, after which nothing that the desk writes passes this host. It gives nobody control, so it may be
-    /// of any age, unless it would undo a later assignment.
-    pub fn release(
-        &mut self,
-        now: Time,
-        id: CommandId,
-        number: u16,
-        (date, fails_at): (Date, Time),
-    ) -> Result<(), Refusal> {
-        let desk = self.desks.get(&number).ok_or(Refusal::DeskUnheard)?;
-        let claimed = desk.claim.as_ref().and_then(|it| it.holding.assignment.clone());
-        let has_crane = desk.service.is_some()
-            || claimed.as_ref().is_some_and(|it| desk.end_of(it.grant).is_none());
-        let driven = self.driven_by(number);
-        let is_later =
-            |crane: u16| desk.service.is_none() && !date.follows(self.cranes[&crane].commanded);
-        if (has_crane && !date.follows(desk.commanded)) || driven.iter().any(|it| is_later(it.0)) {
-            return Err(Refusal::TooOld);
-        }
-        self.desk(number).commanded.advance(date);
-        self.end(number, Cause::Released);
-        let driven = Vec::from_iter(driven.iter().map(|it| self.drive_of(it.0, it.1)));
-        for assignment in driven.iter().chain(&claimed) {
-            if self.desks[&number].end_of(assignment.grant).is_none_or(|it| !it.at_crane) {
-                self.revoke(number, assignment, Cause::Released);
-            }
-        }
-        self.start(number, id, Verb::Release, (date, fails_at));
-        self.follow(now, number);
-        Ok(())
-    }
-
     /// Ends an assignment that is under way, for a reason that only the host's driver knows.
     pub fn abort(&mut self, number: u16) {
         if self.is_assigning(number) {
@@ -269,19 +267,21 @@ impl Host {
         self.desks.get(&number).and_then(|it| it.command.as_ref()).is_some_and(|it| match it.verb {
             Verb::Assign => self.service(number).is_some_and(|it| !it.is_confirmed),
             Verb::Repeat => true,
-            Verb::Release => false,
+            Verb::Release | Verb::LateRelease(_) => false,
         })
     }
 
-    fn start(
+    pub(super) fn start(
         &mut self,
         number: u16,
         id: CommandId,
         verb: Verb,
         (mut date, mut fails_at): (Date, Time),
+        mut may_end_drive: bool,
     ) -> &mut Command {
-        let mut ids = vec![id];
+        let (mut ids, mut has_acted) = (vec![id], false);
         if let Some(same) = self.desk(number).command.take_if(|it| it.verb == verb) {
+            (may_end_drive, has_acted) = (may_end_drive || same.may_end_drive, same.has_acted);
             ids.extend(same.ids);
             fails_at = fails_at.min(same.fails_at);
             date.advance(same.date);
@@ -289,21 +289,49 @@ impl Host {
         self.interrupt(number, Refusal::Ended(Cause::Displaced));
         self.finish(number, Err(Refusal::Ended(Cause::Displaced)));
         self.publish(number);
-        let desk = self.desk(number);
+        let (last_question, desk) = (self.last_question, self.desk(number));
         let ticket = (verb == Verb::Release).then_some(desk.ticket + 1);
-        desk.command.insert(Command { ids, verb, date, fails_at, ticket, operator: None })
+        desk.command.insert(Command {
+            ids,
+            verb,
+            date,
+            fails_at,
+            ticket,
+            operator: None,
+            may_end_drive,
+            last_question,
+            awaited: BTreeSet::new(),
+            has_acted,
+            repeats: Vec::new(),
+        })
     }
 
-    /// The service that an assignment or a repeat is for is changing. An assignment that was in force has succeeded.
+    /// The service that an assignment or a repeat is for is changing. An assignment that was in force has succeeded,
+    /// unless the desk has dropped it.
     pub(super) fn interrupt(&mut self, number: u16, refusal: Refusal) {
         if self.desk(number).command.as_ref().is_some_and(|it| it.verb != Verb::Release) {
-            self.finish(number, if self.is_assigning(number) { Err(refusal) } else { Ok(()) });
+            let fails = self.is_assigning(number) || refusal == Refusal::Ended(Cause::DeskGone);
+            self.finish(number, if fails { Err(refusal) } else { Ok(()) });
         }
     }
 
-    fn finish(&mut self, number: u16, outcome: Result<(), Refusal>) {
-        let ids = self.desk(number).command.take().into_iter().flat_map(|it| it.ids);
-        self.effects.extend(ids.map(|command| Effect::Done { command, outcome }));
+    pub(super) fn finish(&mut self, number: u16, outcome: Result<(), Refusal>) {
+        let Some(Command { ids, repeats, .. }) = self.desk(number).command.take() else { return };
+        let unrepeated = outcome.and(Err(Refusal::Ended(Cause::Unconfirmed)));
+        let all = ids.into_iter().map(|it| (it, outcome));
+        let all = all.chain(repeats.into_iter().map(|it| (it.0, unrepeated)));
+        self.effects.extend(all.map(|(command, outcome)| Effect::Done { command, outcome }));
+    }
+
+    /// The desk and the crane have the assignment.
+    fn confirm(&mut self, number: u16) {
+        let command = self.desk(number).command.as_mut();
+        let repeats = command.map(|it| std::mem::take(&mut it.repeats)).unwrap_or_default();
+        self.finish(number, Ok(()));
+        let operator = self.assignment(number).and_then(|it| it.operator.clone());
+        repeats
+            .into_iter()
+            .for_each(|(id, times)| self.repeat(number, id, times, operator.clone()));
     }
 
     pub(super) fn expire(&mut self, now: Time, number: u16) {
@@ -312,7 +340,7 @@ impl Host {
             return;
         };
         if command.verb == Verb::Release {
-            self.finish(number, Err(Refusal::Ended(Cause::Unconfirmed)));
+            return self.expire_release(number);
         }
         self.abort(number);
         self.finish(number, Ok(()));
@@ -329,53 +357,12 @@ impl Host {
         let Some(claim) = command.ticket.and_then(|it| desk.claim_since(it)) else { return };
         match command.verb {
             // The outcome waits until the desk could follow its crane, in case this host dies right after it.
-            Verb::Assign if claim.holding.is_confirmed && is_in_force => {
-                self.finish(number, Ok(()))
-            }
+            Verb::Assign if claim.holding.is_confirmed && is_in_force => self.confirm(number),
             Verb::Repeat if Some(claim.refused) == command.ticket => {
                 self.finish(number, Err(Refusal::TooOld))
             }
             Verb::Repeat if is_in_force => self.finish(number, Ok(())),
             _ => {}
         }
-    }
-
-    /// A desk that is heard says what it has stopped driving, until some host brings it the crane's word on that.
-    pub(super) fn settle_release(&mut self, number: u16) {
-        let desk = &self.desks[&number];
-        let Some(command) = desk.command.as_ref().filter(|it| it.verb == Verb::Release) else {
-            return;
-        };
-        let ends_a_drive = self.ends(number).any(|it| it.is_of_driver);
-        let outcome = match command.ticket.and_then(|it| desk.claim_since(it)) {
-            Some(claim) if Some(claim.refused) == command.ticket => Err(Refusal::TooOld),
-            Some(claim) if claim.holding.assignment.is_some() => {
-                Err(Refusal::Ended(Cause::Displaced))
-            }
-            Some(claim) if claim.holding.leaving.is_none() && !ends_a_drive => Ok(()),
-            _ if desk.is_heard || self.ends(number).next().is_some() => return,
-            _ if self.is_released_at_cranes(number) => Ok(()),
-            _ => Err(Refusal::DeskUnheard),
-        };
-        self.finish(number, outcome);
-    }
-
-    /// The requests to end or demote a grant of this desk's that wait for their answers.
-    fn ends(&self, number: u16) -> impl Iterator<Item = &Queued> {
-        let requests = self.cranes.values().flat_map(|it| it.requests());
-        requests.filter(move |it| {
-            it.desk == number && matches!(it.verb, Request::End | Request::Demote)
-        })
-    }
-
-    /// With no word from the desk: whether each crane that it is known to have had has said that this is over.
-    fn is_released_at_cranes(&self, number: u16) -> bool {
-        let desk = &self.desks[&number];
-        let is_over = |it: &Assignment| desk.end_of(it.grant).is_some_and(|it| it.at_crane);
-        // A desk that had no crane may have got one since, which the host would know only from that crane.
-        let has_all_records =
-            desk.claim.is_some() && self.cranes.values().all(|it| it.run.is_some());
-        let is_known = desk.named().next().is_some() || desk.is_freed || has_all_records;
-        is_known && self.ends(number).next().is_none() && desk.named().all(is_over)
     }
 }

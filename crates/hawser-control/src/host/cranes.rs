@@ -3,6 +3,8 @@
 //! A host may still believe in a session that its crane has long left. So it concludes nothing about a grant from an
 //! answer that it has already: it asks, and only a crane that is still its own answers.
 
+use std::collections::BTreeSet;
+
 use hawser_wire::format::record::{
     Answer, DriveTerms, Grant, MAX_REQUESTS, Question, Request, Verb,
 };
@@ -10,12 +12,14 @@ use hawser_wire::{PublicKey, Time, TimeDelta};
 
 use super::service::Service;
 use super::{Effect, Host};
-use crate::note::Ended;
+use crate::note::{Ended, Stay};
 use crate::{Assignment, Cause, Date, Mode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Crane {
     pub name: String,
+    /// See [`Stay::Since`]. A crane of the host's first file has none.
+    added_by: Option<u64>,
     /// That of its record, once it has answered in the present session.
     pub run: Option<u64>,
     /// Its driver, once it has carried out all requests.
@@ -34,8 +38,11 @@ pub(super) struct Crane {
     queued: Vec<Queued>,
     /// The requests of the question that waits for its answer.
     asked: Option<Vec<Queued>>,
-    /// That of the last question.
+    /// That of the last question, and of the last that it has answered.
     number: u64,
+    pub answered: u64,
+    /// The desks whose releases wait for its next answer.
+    awaited: BTreeSet<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -75,6 +82,7 @@ impl Crane {
         self.asked.is_none()
             && (self.run.is_none()
                 || self.has_news
+                || !self.awaited.is_empty()
                 || self.queued.iter().any(|it| self.may_ask(it)))
     }
 }
@@ -82,36 +90,59 @@ impl Crane {
 impl Host {
     /// Adds a crane, unless it has that already.
     pub fn add_crane(&mut self, number: u16, name: &str) {
+        if self.has_started && !self.cranes.contains_key(&number) {
+            self.last_grant = self.last_grant.wrapping_add(1);
+            self.cranes.entry(number).or_default().added_by = Some(self.last_grant);
+        }
         name.clone_into(&mut self.cranes.entry(number).or_default().name);
         self.offer_question(number);
     }
 
     /// The crane has left the host's file.
     pub fn remove_crane(&mut self, number: u16) {
-        for desk in self.desks_of(number) {
-            if let Some(Service { assignment, .. }) = self.leave(desk, Cause::CraneGone)
-                && !self.is_stopping
-            {
-                self.desk(desk).note_end((number, assignment.grant), Cause::CraneGone, false);
-            }
-            self.publish(desk);
-        }
+        let desks = self.desks_naming(number);
+        self.desks_of(number).into_iter().for_each(|desk| _ = self.leave(desk, Cause::CraneGone));
         self.cranes.remove(&number);
+        desks.into_iter().for_each(|it| self.publish(it));
+    }
+
+    /// What the host's file says of this crane. It says nothing while it is being read.
+    pub(super) fn stay_of(&self, assignment: &Assignment) -> Option<Stay> {
+        let is_it = |it: &&Crane| it.run.is_none() || self.has_crane_of(assignment);
+        match self.cranes.get(&assignment.crane).filter(is_it) {
+            Some(crane) => crane.added_by.map(Stay::Since),
+            None => (!self.is_loading && !self.is_stopping).then_some(Stay::Over),
+        }
     }
 
     /// Call it before anything of the crane's next session.
     pub fn end_crane_session(&mut self, number: u16) {
         if self.cranes.contains_key(&number) {
             self.desks_of(number).into_iter().for_each(|desk| self.suspend(desk));
-            // Another host may have served what this one has failed to end, and only a release may undo that.
-            let lasts =
-                |it: &Ended| it.crane != number || it.at_crane || it.cause == Cause::Released;
-            self.desks.values_mut().for_each(|it| it.ended.retain(lasts));
+            self.forget_ends(number);
             let crane = self.crane(number);
             (crane.run, crane.driver, crane.asked, crane.queued) = Default::default();
             (crane.offered, crane.terms, crane.has_news) = Default::default();
+            self.settle_awaited(number);
             self.offer_question(number);
         }
+    }
+
+    /// Between two sessions, another host may have served what this one has failed to end.
+    fn forget_ends(&mut self, number: u16) {
+        let lasts = |it: &Ended| it.crane != number || it.at_crane;
+        self.desks.values_mut().for_each(|it| it.ended.retain(lasts));
+    }
+
+    /// Has the crane answer once more, for a desk's release.
+    pub(super) fn ask_again(&mut self, number: u16, desk: u16) {
+        self.crane(number).awaited.insert(desk);
+        self.offer_question(number);
+    }
+
+    fn settle_awaited(&mut self, number: u16) {
+        let desks = std::mem::take(&mut self.crane(number).awaited);
+        desks.into_iter().for_each(|desk| self.note_witness(number, desk));
     }
 
     /// The crane obeys no host, or this host has been commanded to release it. Its record has no driver after that.
@@ -150,7 +181,8 @@ impl Host {
         };
         // An earlier offer in the same question gets the same terms, and the later one voids it at once.
         let terms = crane.terms.filter(|_| asked.iter().any(is_offer));
-        (crane.number, crane.asked, crane.has_news) = (crane.number + 1, Some(asked), false);
+        self.last_question += 1;
+        (crane.number, crane.asked, crane.has_news) = (self.last_question, Some(asked), false);
         Some(Question { number: crane.number, terms, requests })
     }
 
@@ -161,7 +193,8 @@ impl Host {
             return;
         };
         let asked = crane.asked.take().unwrap_or_default();
-        (crane.key, crane.has_news) = (answer.key, answer.changes > 0);
+        (crane.key, crane.has_news, crane.answered) =
+            (answer.key, answer.changes > 0, answer.number);
         if crane.run.replace(answer.run).is_none() {
             return self.read_record(now, number, answer);
         }
@@ -183,6 +216,7 @@ impl Host {
                 self.follow(now, request.desk);
             }
         }
+        self.settle_awaited(number);
         self.offer_question(number);
     }
 
@@ -211,16 +245,17 @@ impl Host {
         answer.age.into_iter().for_each(|age| {
             self.crane(number).commanded.advance(crate::Given::from(now - age).into())
         });
+        self.forget_ends(number);
         if let Some((desk, grant)) = answer.driver {
+            self.resume_release(number, desk, grant);
             let ticket = if self.desks.contains_key(&desk) { self.probe(desk) } else { 0 };
             self.crane(number).driver = Some(Driver { desk, grant, ticket, direct: answer.direct });
             self.check_driver(number);
             // This answer is as new as one to a check could be, and the driver should not wait for that.
             self.serve(number, desk, grant);
         }
-        let is_its = |(_, it): &(&u16, &super::Desk)| it.cranes().any(|it| it == number);
-        let desks = Vec::from_iter(self.desks.iter().filter(is_its).map(|it| *it.0));
-        desks.into_iter().for_each(|desk| self.follow(now, desk));
+        let desks = self.desks_naming(number).into_iter().chain(answer.driver.map(|it| it.0));
+        desks.for_each(|desk| self.follow(now, desk));
         self.offer_question(number);
     }
 
@@ -257,7 +292,8 @@ impl Host {
             (Verb::Check | Verb::Repeat, false) => self.handle_absence(number, desk, grant),
             (Verb::End, _) => {
                 self.desk(desk).note_end((number, grant), Cause::Released, true);
-                self.desk(desk).is_freed |= request.is_of_driver;
+                let freed = &mut self.desk(desk).freed;
+                *freed = request.is_of_driver.then_some(number).or(*freed);
             }
             _ => {}
         }
@@ -326,6 +362,12 @@ impl Host {
             .filter(|it| it.1.service.as_ref().is_some_and(has_it))
             .map(|it| *it.0)
             .collect()
+    }
+
+    /// Those, and the desks that have last said that they have it or have left it.
+    fn desks_naming(&self, crane: u16) -> Vec<u16> {
+        let desks = self.desks.iter().filter(|it| it.1.cranes().any(|it| it == crane));
+        desks.map(|it| *it.0).collect()
     }
 
     /// The crane's key in direct drives, as it has last said.

@@ -8,9 +8,10 @@ use hawser_wire::format::record::{Grant, Verb};
 
 use super::commands::Command;
 use super::cranes::Driver;
+use super::releases::Pending;
 use super::service::{Service, Step};
 use super::{Effect, Host};
-use crate::note::{self, Age, Ended, Terms};
+use crate::note::{self, Age, Ended, Stay, Terms};
 use crate::{Assignment, Cause, Claim, Date, Mode, NOTE_DEADLINE, Offer};
 
 /// A desk holds one grant, but it may have missed a few since.
@@ -26,13 +27,14 @@ pub(super) struct Desk {
     pub claim: Option<Claim>,
     pub service: Option<Service>,
     pub command: Option<Command>,
+    pub release: Option<Pending>,
     /// When the last command was given that has changed it.
     pub commanded: Date,
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
-    /// A crane has ended its drive since its last claim.
-    pub is_freed: bool,
+    /// The crane that has ended its drive since its last claim.
+    pub freed: Option<u16>,
     /// What it is told, and the ticket of that.
     terms: Terms,
     pub ticket: u64,
@@ -57,6 +59,12 @@ impl Desk {
             .assignment
             .as_ref()
             .filter(|it| holding.is_confirmed && self.end_of(it.grant).is_none())
+    }
+
+    /// Whether it has control of a crane, at any host, as far as this one knows.
+    pub fn controls(&self) -> bool {
+        let held = self.service.as_ref().map(|it| &it.assignment).or(self.claimed());
+        held.is_some_and(|it| it.mode == Mode::Control)
     }
 
     /// The assignments in its last claim.
@@ -95,7 +103,7 @@ impl Desk {
         }
     }
 
-    fn new_terms(&self) -> Terms {
+    fn new_terms(&self, stay: Option<(Grant, Stay)>) -> Terms {
         let repeat =
             self.command.as_ref().filter(|it| it.verb == note::Verb::Repeat && it.ticket.is_some());
         let service = self.service.as_ref().and_then(|it| {
@@ -109,8 +117,14 @@ impl Desk {
                 cause: if repeat.is_some() { Cause::Assigned } else { it.cause },
             })
         });
-        let command = self.command.as_ref().and_then(|it| Some((it.verb, it.ticket?)));
-        Terms { command, service, ended: self.ended.clone() }
+        let (command, may_end_drive) = match (&self.command, self.release) {
+            (Some(it), _) => (it.ticket.map(|ticket| (it.verb, ticket)), it.may_end_drive),
+            (None, Some(it)) => {
+                (Some((note::Verb::LateRelease(it.grant), it.ticket)), it.may_end_drive)
+            }
+            (None, None) => (None, false),
+        };
+        Terms { command, may_end_drive, service, ended: self.ended.clone(), stay }
     }
 
     fn is_behind(&self) -> bool {
@@ -142,10 +156,8 @@ impl Host {
         desk.claim.iter_mut().for_each(|it| (it.number, it.seen, it.is_here) = (0, 0, false));
         // Unless the crane is here, the desk may be with another host by now. A direct drive needs no session with a host.
         let needs_it = |it: &Service| it.is_listed && !it.assignment.drives_directly();
-        match self
-            .service(number)
-            .is_some_and(|it| !it.is_confirmed || (needs_it(it) && !self.is_stopping))
-        {
+        let is_new = desk.command.as_ref().is_some_and(|it| it.verb == note::Verb::Assign);
+        match self.service(number).is_some_and(|it| is_new || (needs_it(it) && !self.is_stopping)) {
             true => self.end(number, Cause::DeskGone),
             false => _ = self.leave(number, Cause::DeskGone),
         }
@@ -174,7 +186,8 @@ impl Host {
         }
         desk.commanded.advance(date);
         let wants_reply = claim.wants_reply;
-        (desk.claim, desk.is_freed) = (Some(claim), false);
+        desk.release.take_if(|it| claim.seen >= it.ticket);
+        (desk.claim, desk.freed) = (Some(claim), None);
         self.follow(now, number);
         if wants_reply {
             self.tell(number);
@@ -297,8 +310,12 @@ impl Host {
 
     /// Call it after each change of a desk.
     pub(super) fn publish(&mut self, number: u16) {
+        let desk = &self.desks[&number];
+        let last_served = desk.claim.iter().filter(|it| it.was_here);
+        let last_served = last_served.flat_map(|it| &it.holding.assignment).next();
+        let held = self.assignment(number).or(last_served);
+        let terms = desk.new_terms(held.and_then(|it| Some((it.grant, self.stay_of(it)?))));
         let desk = self.desk(number);
-        let terms = desk.new_terms();
         if desk.terms != terms {
             (desk.terms, desk.ticket) = (terms, desk.ticket + 1);
             self.tell(number);
@@ -334,12 +351,13 @@ impl Host {
                 return None;
             }
         }
+        let date = desk.command.as_ref().map(|it| it.date).or(desk.release.map(|it| it.date));
         Some(Offer {
             ticket: desk.ticket,
             seen: desk.claim.as_ref().map_or(0, |it| it.number),
             wants_reply: desk.is_behind(),
             terms: desk.terms.clone(),
-            age: Age::of(now, desk.command.as_ref().map_or(desk.commanded, |it| it.date)),
+            age: Age::of(now, date.unwrap_or(desk.commanded)),
         })
     }
 

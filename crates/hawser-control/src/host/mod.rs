@@ -2,7 +2,8 @@
 //!
 //! | | has |
 //! | --- | --- |
-//! | `commands` | assignments and releases, from their start to their outcome |
+//! | `commands` | assignments, and all commands from their start to their outcome |
+//! | `releases` | releases, and the words that confirm them |
 //! | `cranes` | the questions to a crane, and what follows from its answers |
 //! | `desks` | the offers to a desk, and what follows from its claims |
 //! | `service` | the steps in which streams are joined, and the ways in which that ends |
@@ -10,6 +11,7 @@
 mod commands;
 mod cranes;
 mod desks;
+mod releases;
 mod service;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +22,7 @@ pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Direct, Refusal};
 use self::cranes::Crane;
 use self::desks::Desk;
 pub use self::desks::Listing;
+pub use self::releases::Release;
 use crate::{Assignment, Cause};
 
 /// All that one host knows of its cranes and desks, each by its number. Poll its [effects](Self::poll_effect) after each call.
@@ -28,6 +31,10 @@ pub struct Host {
     cranes: BTreeMap<u16, Crane>,
     desks: BTreeMap<u16, Desk>,
     last_grant: Grant,
+    /// The number of the last question to any crane.
+    last_question: u64,
+    /// It has read its first file.
+    has_started: bool,
     /// Its file is being read, so a desk that is missing may be about to come.
     is_loading: bool,
     /// It is about to lose all its peers, and they keep what they have.
@@ -63,8 +70,18 @@ pub enum Effect {
 impl Host {
     /// Its grants count up from `seed`, which must be far from those of all other hosts and runs. It begins as loading.
     pub fn new(seed: u64) -> Self {
-        let (cranes, desks, effects) = Default::default();
-        Self { cranes, desks, last_grant: seed, is_loading: true, is_stopping: false, effects }
+        let (cranes, desks, last_question, has_started, is_stopping, effects) = Default::default();
+        let (last_grant, is_loading) = (seed, true);
+        Self {
+            cranes,
+            desks,
+            last_grant,
+            last_question,
+            has_started,
+            is_loading,
+            is_stopping,
+            effects,
+        }
     }
 
     /// The next thing to do.
@@ -74,10 +91,11 @@ impl Host {
 
     /// Whether it is adding and removing its peers, as in a start or a reload.
     pub fn set_loading(&mut self, is_loading: bool) {
-        self.is_loading = is_loading;
+        (self.is_loading, self.has_started) = (is_loading, self.has_started || !is_loading);
         Vec::from_iter(self.cranes.keys().copied())
             .into_iter()
             .for_each(|it| self.check_driver(it));
+        Vec::from_iter(self.desks.keys().copied()).into_iter().for_each(|it| self.publish(it));
     }
 
     /// See [`set_loading`](Self::set_loading).

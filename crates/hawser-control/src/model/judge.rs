@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_wire::{Time, TimeDelta};
 
 use super::world::{Crane, DEADLINE, Fault};
-use crate::{CommandId, Desk, Grant, Mode, NOTE_DEADLINE, SessionStart};
+use crate::{CommandId, Desk, Grant, Mode, NOTE_DEADLINE, Refusal, SessionStart};
 
 /// Commands that are closer than this may count in either order.
 const SAME_TIME: TimeDelta = TimeDelta::from_millis(100);
@@ -44,6 +44,8 @@ struct Command {
     had: Option<Grant>,
     /// Those that it had left before.
     former: Vec<Grant>,
+    /// What the desk was owed at its start.
+    owed: Option<(u16, Mode)>,
     /// It is for a grant that it has not made.
     is_repeat: bool,
     /// Something has happened since its start that may undo it.
@@ -72,9 +74,11 @@ impl Judge {
         let takes = to.filter(|it| it.1 == Mode::Control && !if_free).map(|it| it.0);
         let is_disturbed = self.is_waiting() || self.now < self.in_doubt_until;
         self.waiting.values_mut().for_each(|it| it.is_disturbed = true);
+        let owed = self.owed.get(&desk).copied();
         self.owed
             .retain(|&other, &mut it| other != desk && Some(it) != takes.zip(Some(Mode::Control)));
-        let keys = to.map(|_| (false, desk)).into_iter().chain(takes.map(|it| (true, it)));
+        let control = to.filter(|it| it.1 == Mode::Control).map(|it| it.0);
+        let keys = to.map(|_| (false, desk)).into_iter().chain(control.map(|it| (true, it)));
         let is_old = keys.filter_map(|it| self.dates.get(&it)).any(|&it| given + SAME_TIME < it);
         let had = own.assignment().filter(|it| it.mode == Mode::Control).map(|it| it.grant);
         let written = self.written.iter().filter(|it| it.1.0 == desk && Some(*it.0) != had);
@@ -82,23 +86,38 @@ impl Judge {
         let is_repeat = self.waiting.values().any(|it| it.grant == grant)
             || own.assignment().map(|it| it.grant) == grant
             || grant.is_some_and(|it| self.have_driven.contains(&it));
-        let control = to.filter(|it| it.1 == Mode::Control).map(|it| it.0);
         self.granted.extend(control.zip(grant));
         self.waiting.insert(
             id,
-            Command { host, desk, to, given, grant, had, former, is_repeat, is_disturbed, is_old },
+            Command {
+                host,
+                desk,
+                to,
+                given,
+                grant,
+                had,
+                former,
+                owed,
+                is_repeat,
+                is_disturbed,
+                is_old,
+            },
         );
     }
 
     pub fn finish(
         &mut self,
         id: CommandId,
-        is_ok: bool,
+        outcome: Result<(), Refusal>,
         cranes: &[Crane],
         is_heard: impl Fn(u16) -> bool,
     ) {
         let Some(command) = self.waiting.remove(&id) else { return };
         let Command { desk, given, grant, had, .. } = command;
+        let is_ok = outcome.is_ok();
+        if outcome == Err(Refusal::TooOld) && !command.is_disturbed {
+            self.owed.extend(command.owed.map(|it| (desk, it)));
+        }
         if !is_ok || !is_heard(desk) {
             self.in_doubt_until = self.now + NOTE_DEADLINE;
         }
@@ -125,8 +144,8 @@ impl Judge {
             (Some(_), false) if !command.is_repeat => {
                 self.ended.extend(grant.map(|it| (it, "a failed assignment has acted")));
             }
-            // A host that does not hear the desk cannot know what another host has given it.
-            (None, true) if is_heard(desk) => {
+            // A host that does not hear the desk cannot know whether another host has given it another crane.
+            (None, true) if is_heard(desk) || cranes.len() == 1 => {
                 let drives = cranes
                     .iter()
                     .any(|it| had.is_some() && it.record.driver().map(|it| it.1) == had);
@@ -175,6 +194,11 @@ impl Judge {
         let driver = ends_drive.and_then(|it| self.drivers.get(&usize::from(it)));
         self.ended
             .extend(driver.map(|&it| (it, "a drive has outlasted a take, a release or a restart")));
+    }
+
+    /// The crane has left a host's file.
+    pub fn note_edit(&mut self, crane: u16) {
+        self.owed.retain(|_, it| it.0 != crane);
     }
 
     /// The caller of a direct assignment that fails is held until its offer is void, so only a later command forbids this.

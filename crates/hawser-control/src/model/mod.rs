@@ -4,6 +4,8 @@
 //! Any wire may stall for any time, so a host may act on a session that its crane has long left. `world` has the parties
 //! and the wires between them, and `judge` the invariants.
 
+mod answers;
+mod edits;
 mod judge;
 mod stories;
 mod world;

@@ -4,38 +4,42 @@ use super::world::{Action, Fault, World};
 use crate::Mode::{self, Control, Watch};
 use crate::SessionStart::{Afresh, Continued, Taken};
 
-const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1, start: Continued };
+pub const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1, start: Continued };
 
 /// Through hosts, and directly.
-const ROUTES: [u8; 2] = [0, 3];
+pub const ROUTES: [u8; 2] = [0, 3];
 
 /// A world in which some wires are cut.
-struct Story(World, Vec<Action>);
+pub struct Story(pub World, pub Vec<Action>);
 
 impl Story {
-    fn cut_from_desk(&mut self, host: usize) {
+    pub fn cut_from_desk(&mut self, host: usize) {
         self.1.extend([Action::ToDesk, Action::FromDesk, Action::Reconnect].map(|it| it(host, 0)));
     }
 
-    fn cut_from_crane(&mut self, host: usize) {
+    pub fn cut_from_crane(&mut self, host: usize) {
         self.1.extend([Action::ToCrane, Action::FromCrane, Action::Notice].map(|it| it(host, 0)));
     }
 
     /// Then delivers all that can pass.
-    fn act(&mut self, action: Action) {
+    pub fn act(&mut self, action: Action) {
         self.0.act(action);
+        self.deliver();
+    }
+
+    pub fn deliver(&mut self) {
         for _ in 0..200 {
             let next = self.0.next_delivery(self.1.iter().map(|it| 1 << it.wire()).sum());
             next.into_iter().for_each(|it| self.0.act(it));
         }
     }
 
-    fn fail(&mut self, fault: Fault) {
+    pub fn fail(&mut self, fault: Fault) {
         self.act(Action::Fault(fault));
     }
 
     /// Returns whether it is confirmed, after all its time.
-    fn command(&mut self, host: usize, desk: u16, mode: Option<Mode>) -> bool {
+    pub fn command(&mut self, host: usize, desk: u16, mode: Option<Mode>) -> bool {
         let (before, to) = (self.0.counts.0.0, mode.map(|it| (0, it)));
         self.act(Action::Command { host, desk, to, if_free: false, is_held_up: false });
         self.fail(Fault::TimePasses);
@@ -43,7 +47,7 @@ impl Story {
     }
 
     /// Whether the first desk drives once these wires, and then all, have come back.
-    fn drives_after(mut self, first: &[Action]) -> bool {
+    pub fn drives_after(mut self, first: &[Action]) -> bool {
         self.1.retain(|it| !first.contains(it));
         self.fail(Fault::TimePasses);
         assert_eq!(self.0.heal(), None);

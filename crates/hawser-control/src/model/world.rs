@@ -10,7 +10,7 @@ use super::judge::Judge;
 use crate::SessionStart::{self, Afresh, Continued, Taken};
 use crate::{
     Assign, COMMAND_WITHIN, Cause, Claim, Desk, Direct, Drive, Effect, Given, Grant, Host, Mode,
-    NOBODY, NOTE_DEADLINE, Offer, Record,
+    NOBODY, NOTE_DEADLINE, Offer, Record, Refusal, Release,
 };
 
 const HOSTS: usize = 2;
@@ -23,7 +23,7 @@ pub const DEADLINE: TimeDelta = TimeDelta::from_millis(400);
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct World {
-    now: Time,
+    pub now: Time,
     pub cranes: Vec<Crane>,
     hosts: [HostEnd; HOSTS],
     pub desks: Vec<Desk<usize>>,
@@ -33,13 +33,13 @@ pub struct World {
     names: u64,
     last_wire: usize,
     pub judge: Judge,
-    /// Of confirmed commands, and of desks that have followed.
+    /// Of confirmed commands and of desks that have followed, and the last outcome.
     pub counts: Counts,
 }
 
 /// It is no part of the state.
 #[derive(Clone, Debug, Default)]
-pub struct Counts(pub (u64, u64));
+pub struct Counts(pub (u64, u64), pub Option<Result<(), Refusal>>);
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Crane {
@@ -148,7 +148,7 @@ impl World {
             now: Time::default() + TimeDelta::from_secs(10),
             cranes: (0..cranes.into()).map(crane).collect(),
             hosts: [1, 2].map(|it| HostEnd::new(it << 32, cranes, desks)),
-            desks: vec![Desk::default(); desks.into()],
+            desks: vec![with_hosts(Desk::default()); desks.into()],
             direct,
             names: 10,
             last_wire: 0,
@@ -297,10 +297,17 @@ impl World {
                 self.judge.note_commit(grant);
             }
             Action::Command { host, desk, to, if_free, is_held_up } => {
-                self.command(host, desk, to, [if_free, is_held_up])
+                self.pass(BETWEEN_COMMANDS);
+                let given = self.now - if is_held_up { HELD_UP_FOR } else { TimeDelta::ZERO };
+                self.command((host, desk, to, if_free), given.into(), true)
             }
             Action::Fault(fault) => self.fail(fault),
         }
+        self.conclude();
+    }
+
+    /// Does all that follows from an action, and judges it.
+    pub fn conclude(&mut self) {
         (0..HOSTS).for_each(|host| self.carry_out(host));
         for desk in 0..self.desks.len() as u16 {
             let is_heard = self.direct_drive_of(desk).is_some();
@@ -379,6 +386,24 @@ impl World {
         self.hosts[host].rules.end_crane_session(crane);
     }
 
+    /// A host gets a file with or without the first crane, by a reload or a restart. Cut their wires while it has none.
+    pub fn edit_file(&mut self, host: usize, has_crane: bool, restarts: bool) {
+        if restarts {
+            self.fail(Fault::HostRestarts(host));
+        }
+        let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
+        if has_crane {
+            rules.set_loading(true);
+            rules.add_crane(0, "");
+            rules.set_loading(false);
+        } else {
+            self.judge.note_edit(0);
+            (cranes[0].session, cranes[0].question, cranes[0].reply) = Default::default();
+            rules.remove_crane(0);
+        }
+        self.conclude();
+    }
+
     fn link(&mut self, host: usize, desk: u16) -> &mut ToDesk {
         &mut self.hosts[host].desks[usize::from(desk)]
     }
@@ -437,18 +462,14 @@ impl World {
         self.desks[usize::from(desk)].set_link_down(host, false);
     }
 
-    fn command(
+    pub fn command(
         &mut self,
-        host: usize,
-        desk: u16,
-        to: Option<(u16, Mode)>,
-        [if_free, is_held_up]: [bool; 2],
+        (host, desk, to, if_free): (usize, u16, Option<(u16, Mode)>, bool),
+        given: Given,
+        may_end_drive: bool,
     ) {
-        self.pass(BETWEEN_COMMANDS);
         self.names += 1;
-        let given = self.now - if is_held_up { HELD_UP_FOR } else { TimeDelta::ZERO };
-        let (rules, date, id) =
-            (&mut self.hosts[host].rules, Given::from(given).into(), self.names);
+        let (rules, date, id) = (&mut self.hosts[host].rules, given.into(), self.names);
         let fails_at = self.now + COMMAND_WITHIN;
         let started = match to {
             Some((crane, mode)) => {
@@ -459,6 +480,7 @@ impl World {
                     direct: (self.direct >> desk & 1 == 1)
                         .then_some(Direct { key: KEY, distance: TimeDelta::ZERO }),
                     if_free,
+                    may_end_drive,
                     hears_crane: true,
                     operator: None,
                     date,
@@ -466,21 +488,22 @@ impl World {
                 };
                 rules.assign(self.now, id, command, |_| true)
             }
-            None => rules.release(self.now, id, desk, (date, fails_at)),
+            None => rules.release(self.now, id, Release { desk, may_end_drive, date, fails_at }),
         };
+        self.counts.1 = started.err().map(Err);
         if started.is_ok() {
             let grant = to.and_then(|_| rules.assignment(desk).map(|it| it.grant));
             self.judge.begin(
                 id,
                 (host, desk, to, if_free),
-                given,
+                given.latest,
                 grant,
                 &self.desks[usize::from(desk)],
             );
         }
     }
 
-    fn pass(&mut self, time: TimeDelta) {
+    pub fn pass(&mut self, time: TimeDelta) {
         self.now += time;
         self.judge.now = self.now;
         for (host, desk) in self.links(self.desks.len()) {
@@ -516,7 +539,7 @@ impl World {
                 self.hosts[host] = end;
             }
             Fault::DeskRestarts(desk) => {
-                self.desks[usize::from(desk)] = Desk::restarted(self.now);
+                self.desks[usize::from(desk)] = with_hosts(Desk::restarted(self.now));
                 for host in 0..HOSTS {
                     self.link(host, desk).is_broken = true;
                     self.link(host, desk).offers.clear();
@@ -555,10 +578,11 @@ impl World {
                 Effect::Tell { desk } => self.send_offer(host, desk),
                 Effect::Done { command, outcome } => {
                     self.counts.0.0 += u64::from(outcome.is_ok());
+                    self.counts.1 = Some(outcome);
                     let is_heard = |desk: u16| {
                         desks[usize::from(desk)].is_answering() && rules.has_word_of(desk)
                     };
-                    self.judge.finish(command, outcome.is_ok(), &self.cranes, is_heard);
+                    self.judge.finish(command, outcome, &self.cranes, is_heard);
                 }
                 Effect::Changed { cause: Cause::Followed, is_new: true, .. } => {
                     self.counts.0.1 += 1
@@ -584,6 +608,11 @@ impl World {
             post(&mut self.link(host, desk).claims, claim);
         }
     }
+}
+
+fn with_hosts(mut desk: Desk<usize>) -> Desk<usize> {
+    (0..HOSTS).for_each(|it| desk.add_host(it, &it.to_string()));
+    desk
 }
 
 /// Of the notes that wait, only the oldest and the newest arrive.

@@ -72,7 +72,7 @@ pub(super) async fn assign(
     let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
     let times = (arrival.of_grant(listed_at), arrival.start_by(listed_at));
     let by = by.acting_for(operator.clone())?;
-    let may_displace = by.may_change_desk();
+    let (may_displace, may_end_drive) = (by.may_change_desk(), by.may_end_drive(Some(&crane)));
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
@@ -81,7 +81,7 @@ pub(super) async fn assign(
         let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
         board.assign(
             &desk.name,
-            Wish { crane, mode, operator },
+            Wish { crane, mode, operator, may_end_drive },
             [if_free, hears_crane],
             times,
             may_displace,
@@ -100,11 +100,11 @@ pub(super) async fn release(
     let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
     let date = arrival.connected_after.map(|_| arrival.of_desk_release(listed_at));
     let by = by.acting_for(operator)?;
+    let may_end_drive = by.may_end_drive(None);
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.waiting, desk.mode, desk.operator, desk.direct) = Default::default();
-        board.release(&desk.name, date.ok_or(Refusal::TooOld)?)?;
-        (desk.connected, desk.unconfirmed) =
-            (board.desk(&desk.name).is_ok_and(|it| it.connected), false);
+        desk.connected = board.release(&desk.name, date.ok_or(Refusal::TooOld)?, may_end_drive)?;
+        desk.unconfirmed = false;
         Ok(())
     })
     .await
@@ -156,6 +156,7 @@ impl From<Refusal> for Problem {
         let code = match refusal {
             Refusal::NoDesk(_) | Refusal::NoCrane(_) => Code::NotFound,
             Refusal::OnlyWatches(_)
+            | Refusal::Controls(_)
             | Refusal::NotDirect { .. }
             | Refusal::MayNotDisplace { .. } => Code::Forbidden,
             Refusal::DeskUnheard(_) => Code::NotConnected,
