@@ -10,13 +10,16 @@ use hawser_wire::format::handshake::{
 };
 use hawser_wire::format::packet::SessionId;
 use hawser_wire::format::split_tag;
-use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, Role};
+use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, Role, TimeDelta};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::{ConnectionConfig, PeerKey, SecondKeys};
+
+/// For how long a message of another version of control explains a failing handshake. An initiator calls more often.
+pub const WRONG_VERSION_COUNTS_FOR: TimeDelta = TimeDelta::from_secs(6);
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// Key-derivation labels of the outer MACs. They are part of the wire format.

@@ -65,6 +65,10 @@ fn a_session() {
         vector("wait")
     );
     assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));
+    let wait = handshake::Wait::WrongVersion(crate::CONTROL_VERSION);
+    let refusal = pair.wait(&responder, &initiation, (Term::NONE, wait), Default::default());
+    assert_eq!(refusal, vector("wrong-control"));
+    assert_eq!(initiator.verify(&own, &refusal).unwrap().wait, Some(wait));
     let seed = Secret::new(key("responder-seed"));
     let (theirs, response) = pair.respond(&responder, &initiation, &seed, OFFERED).unwrap();
     assert_eq!(response, vector("response"));

@@ -147,6 +147,7 @@ fn the_specifications_datagrams_read_as_it_says() {
         whole("wrong-version", "WrongVersion, connection 4007, path 1"),
         body(15, "source", "Unknown, connection 4007, path 1"),
         body(5, "wait", "path 1: wait"),
+        body(5, "wrong-control", "path 1: wait"),
         body(3, "receipt-status", "relay status, carrying"),
         body(11, "hop-receipt", "HopReceipt, connection 4007, path 1: 1 streams"),
         body(13, "trunk-receipt", "TrunkReceipt, connection 4007, path 1: 2 entries"),

@@ -1,11 +1,12 @@
 //! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
 //!
 //! ```text
-//! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  [release]  mac:16
+//! Initiation  generation:4  current session:8  request:1  term:4   noise( e, es, ss, Offer )  [release]  mac:16
 //! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )             mac:16
 //! Busy        initiation id:8  generation:4  term:4  controller:1  challenge:8            [history]      mac:16
 //! Wait        initiation id:8  generation:4  term:4  254:1         reason:1  challenge:8  [history]      mac:16
 //!
+//! request = version of control << 4 | intent
 //! release = id:4  term:4  age:8
 //! history = age:8  has ended release:1
 //! ```
@@ -13,6 +14,11 @@
 use super::packet::{SessionId, max_symbol};
 use super::{Reader, duration_bytes, write_field};
 use crate::{Console, DropReason, MTU_RANGE, Rate, TimeDelta};
+
+/// Two ends have a session only if theirs are the same. Raise it with any change to the form or the meaning of what decides
+/// who drives a crane: intents, the frames of hand-overs and of the record, and the notes of hosts and desks. Relays never see it.
+pub const CONTROL_VERSION: u8 = 1;
+const _: () = assert!(CONTROL_VERSION < 16);
 
 /// The types of an offer's fields.
 const CLOCK_ERROR: u8 = 1;
@@ -181,11 +187,15 @@ pub enum Wait {
     Challenge(SessionId),
     /// It lists no consoles, and its disk does not have the release yet.
     NotSaved,
+    /// It has this [version of control](CONTROL_VERSION), and the Initiation had another.
+    WrongVersion(u8),
 }
 
 /// A handshake initiation. It may be a replay of an old one.
 #[derive(Clone, Copy)]
 pub struct Initiation<'a> {
+    /// If it is not [`CONTROL_VERSION`], only `id` means anything.
+    pub version: u8,
     pub generation: u32,
     /// The initiator's session, or else the [challenge](Response::challenge), or zero.
     pub current: SessionId,
@@ -214,7 +224,7 @@ impl<'a> Initiation<'a> {
         [
             &generation.to_be_bytes()[..],
             &current.to_be_bytes(),
-            &[if has_release { RELEASE } else { request.intent as u8 }],
+            &[CONTROL_VERSION << 4 | if has_release { RELEASE } else { request.intent as u8 }],
             &request.term.0.to_be_bytes(),
         ]
         .concat()
@@ -238,6 +248,8 @@ impl<'a> Initiation<'a> {
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
         let (generation, current, code) = (reader.u32()?, SessionId(reader.u64()?), reader.u8()?);
+        let (version, code) = (code >> 4, code & 0xf);
+        let has_release = version == CONTROL_VERSION && code == RELEASE;
         let intent = match code {
             0 => Intent::Resume,
             1 => Intent::StandBy,
@@ -250,14 +262,11 @@ impl<'a> Initiation<'a> {
         };
         let request = Request { intent, term: Term(reader.u32()?) };
         let rest = reader.rest();
-        let (message, release) = rest.split_at(rest.len().saturating_sub(if code == RELEASE {
-            Release::LEN
-        } else {
-            0
-        }));
+        let (message, release) =
+            rest.split_at(rest.len().saturating_sub(if has_release { Release::LEN } else { 0 }));
         let (id, head) = (Reader::new(message).array()?, &signed[..Self::HEAD_LEN]);
         let release = Release::read(&mut Reader::new(release)).ok();
-        Ok(Self { generation, current, request, release, id, head, message })
+        Ok(Self { version, generation, current, request, release, id, head, message })
     }
 }
 
@@ -300,6 +309,7 @@ impl<'a> Response<'a> {
             Wait::NotSaved => (0, 0),
             Wait::ForTake(challenge) => (1, challenge.0),
             Wait::Challenge(challenge) => (2, challenge.0),
+            Wait::WrongVersion(version) => (3, version.into()),
         };
         [
             &id[..],
@@ -328,6 +338,7 @@ impl<'a> Response<'a> {
         let wait = match (reader.u8()?, SessionId(reader.u64()?)) {
             (0, _) => Wait::NotSaved,
             (1, challenge) => Wait::ForTake(challenge),
+            (3, SessionId(version)) => Wait::WrongVersion(version as u8),
             (_, challenge) => Wait::Challenge(challenge),
         };
         let history = History::read(&mut reader).ok();

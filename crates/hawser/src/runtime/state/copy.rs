@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, whether
-//! the key's [trace](super::trace) has the same command, and the writer's version of the protocol. A process locks the
+//! the key's [trace](super::trace) has the same command, and the writer's versions of the protocol and of control. A process locks the
 //! copies of the cranes that it runs. A copy that is left behind under another key or id misses later commands, so
 //! it is [swept](sweep) away.
 
@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use hawser_io::{Uninherited, boot_files, boot_id, open_boot_file, remove_boot_file};
-use hawser_proto::{PROTOCOL_VERSION, Role};
+use hawser_proto::{CONTROL_VERSION, PROTOCOL_VERSION, Role};
 use parking_lot::Mutex;
 
 use super::file::lock_soon;
@@ -94,7 +94,7 @@ impl BootCopy {
         let copy = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
         let [file, name] = [self.owner.file, self.owner.name].map(Option::unwrap_or_default);
         let traced = u8::from(is_traced);
-        let row = format!("{:032x} {file:016x} {name:016x} {traced} {PROTOCOL_VERSION}", self.boot);
+        let row = format!("{:032x} {file:016x} {name:016x} {traced} {}", self.boot, protocol());
         let written = copy.write_all_at(format!("{row}\n{}", line.text()).as_bytes(), 0);
         written.inspect_err(|_| _ = copy.set_len(0))
     }
@@ -168,8 +168,12 @@ fn word_in(file: &File, word: usize) -> Option<String> {
 }
 
 fn for_this_protocol(file: Option<&File>, line: Line) -> Line {
-    let version = file.and_then(|it| word_in(it, 4)?.parse().ok());
-    if version == Some(PROTOCOL_VERSION) { line } else { line.awaiting_upgrade() }
+    let version = file.and_then(|it| word_in(it, 4));
+    if version == Some(protocol()) { line } else { line.awaiting_upgrade() }
+}
+
+fn protocol() -> String {
+    format!("{PROTOCOL_VERSION}.{CONTROL_VERSION}")
 }
 
 fn line_in(file: &File, boot: u128) -> Option<Line> {
