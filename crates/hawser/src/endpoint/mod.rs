@@ -168,12 +168,13 @@ impl Endpoint {
         self.registry.peers()
     }
 
-    /// [Takes](Peer::take) many peers at once, by their names. It returns each one's outcome, in the same order.
+    /// [Takes](Peer::take) many peers, by their names. It returns each one's outcome, in the same order.
+    /// Over 16 go in batches, and each is then tried up to three times.
     pub fn take(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
         self.registry.for_each_of(peers, |control| control.take(peers, None))
     }
 
-    /// [Releases](Peer::release) many peers at once, in the same way.
+    /// [Releases](Peer::release) many peers at once. It returns each one's outcome, in the same order.
     pub fn release(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
         self.registry.for_each_of(peers, |control| control.release(peers))
     }

@@ -1,6 +1,5 @@
 //! The commands for running processes: `hawser status`, `top`, `explain`, `desk`, `drain`, `reload`, `take` and `release`.
 
-mod batches;
 pub mod desk;
 pub mod drain;
 pub mod explain;

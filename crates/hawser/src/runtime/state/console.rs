@@ -35,6 +35,8 @@ pub struct ConsoleState {
     retry: Retry,
     /// A file or a trace may still lack that.
     is_saving: bool,
+    /// That has not begun.
+    has_put_off_save: bool,
 }
 
 impl ConsoleState {
@@ -69,8 +71,15 @@ impl ConsoleState {
         if former.standing.forbids() && !kept.term.is_after(former.term) {
             kept = ControlRecord { generations: kept.generations, ..former };
         }
-        let mut state =
-            Self { list, files, traces, kept, retry: Retry::default(), is_saving: false };
+        let mut state = Self {
+            list,
+            files,
+            traces,
+            kept,
+            retry: Retry::default(),
+            is_saving: false,
+            has_put_off_save: false,
+        };
         // Even a file that has this record needs a guard, and may name the crane by a key that is on its way out.
         if kept != ControlRecord::default() {
             state.save();
@@ -103,7 +112,8 @@ impl ConsoleState {
         Some(self.list.line(connection.console_record()?))
     }
 
-    /// Saves each change. Call it before the connection next transmits.
+    /// Saves each change. Call it before the connection next transmits. A console that has released sends nothing that could
+    /// give it control, so its changes wait for [`finish_save`](Self::finish_save).
     pub fn poll(&mut self, connection: &mut Connection) {
         let Some(heard) = connection.console_record() else { return };
         let standing = self.follow(connection, heard);
@@ -117,14 +127,26 @@ impl ConsoleState {
         let release = release.map_or(self.kept.release, |it| it.id);
         let record =
             ControlRecord { term, standing, release, term_before_take, ..generations_of(heard) };
-        if std::mem::replace(&mut self.kept, record) != record {
-            self.save();
-        } else if self.retry.is_due() {
+        self.has_put_off_save |= std::mem::replace(&mut self.kept, record) != record;
+        if !connection.is_releasing() {
+            self.finish_save();
+        }
+        if self.retry.is_due() {
             self.write_traces();
         }
         if self.is_saving {
             self.is_saving = !self.is_saved();
             connection.note_console_record(now(), !self.is_saving);
+        }
+    }
+
+    pub fn has_put_off_save(&self) -> bool {
+        self.has_put_off_save
+    }
+
+    pub fn finish_save(&mut self) {
+        if std::mem::take(&mut self.has_put_off_save) {
+            self.save();
         }
     }
 

@@ -1,14 +1,13 @@
 //! Gives a command for many cranes in batches, so that their handshakes do not hold each other up.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 /// A batch ends within a few round trips. The next one waits as long again, so that running streams keep half of
 /// whatever host is short of time.
-pub const BATCH: usize = hawser::runtime::RUSH_FROM;
+pub const BATCH: usize = super::RUSH_FROM;
 /// A crane that is away holds its batch up for a second or more. So the next one begins after this time at the latest, while
 /// no more than so many are under way.
 const NEXT_AFTER: Duration = Duration::from_millis(200);
@@ -17,14 +16,15 @@ const MAX_BATCHES: usize = 8;
 const TRIES: u32 = 3;
 
 /// A crane's name, and its error.
-pub type Outcome = (String, Option<String>);
+pub type Outcome<E> = (String, Option<E>);
 
 /// Gives each crane's last outcome to `report`, as soon as it is known. `command` may leave cranes out.
-/// Once it fails as a whole, so do all the cranes that still wait.
-pub fn run(
+/// Once it fails as a whole, so do all the cranes that still wait, each with its `failure`.
+pub fn run<E: Send, F: Send>(
     cranes: &[&str],
-    command: impl Fn(&[&str]) -> io::Result<Vec<Outcome>> + Sync,
-    mut report: impl FnMut(Outcome),
+    command: impl Fn(&[&str]) -> Result<Vec<Outcome<E>>, F> + Sync,
+    failure: impl Fn(&str, &F) -> Outcome<E>,
+    mut report: impl FnMut(Outcome<E>),
 ) {
     let tries = if cranes.len() > BATCH { TRIES } else { 1 };
     let mut waiting = VecDeque::from_iter(cranes.iter().map(|&name| (name, tries)));
@@ -64,18 +64,18 @@ pub fn run(
     });
 }
 
-/// The outcome for a crane whose endpoint has given none.
-pub fn failure(name: &str, error: &io::Error) -> Outcome {
-    (name.to_owned(), Some(format!("peer `{name}`: {error}")))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::io;
     use std::sync::Barrier;
 
     use parking_lot::Mutex;
 
     use super::*;
+
+    fn failure(name: &str, error: &io::Error) -> Outcome<String> {
+        (name.to_owned(), Some(error.to_string()))
+    }
 
     /// Returns the batches, and the cranes that failed. `fails` gets a crane's number, and how often it was tried before.
     fn play(
@@ -92,7 +92,9 @@ mod tests {
             batches.lock().push(batch.iter().map(|&name| name.to_owned()).collect());
             batch.iter().map(outcome).collect()
         };
-        run(&Vec::from_iter(names.iter().map(String::as_str)), command, |it| outcomes.push(it));
+        run(&Vec::from_iter(names.iter().map(String::as_str)), command, failure, |it| {
+            outcomes.push(it)
+        });
         assert_eq!(outcomes.len(), count);
         (batches.into_inner(), outcomes.into_iter().filter_map(|it| it.1.map(|_| it.0)).collect())
     }
@@ -135,7 +137,7 @@ mod tests {
             Ok(batch.iter().map(|it| failure(it, &io::ErrorKind::TimedOut.into())).collect())
         };
         let (began, mut failed) = (Instant::now(), 0);
-        run(&Vec::from_iter(names.iter().map(String::as_str)), command, |_| failed += 1);
+        run(&Vec::from_iter(names.iter().map(String::as_str)), command, failure, |_| failed += 1);
         let took = began.elapsed();
         assert_eq!(failed, names.len());
         hawser_testkit::known_bug("Z39", "the command took", || {
