@@ -286,6 +286,22 @@ tests:
             exp_annotations:
               summary: fibre-1 is not keeping up with its datagrams
 
+  - name: A host is left draining, and another is restarted after its drain
+    interval: 1m
+    input_series:
+      - series: 'hawser_draining{instance="north-1"}'
+        values: 1x10
+      - series: 'hawser_draining{instance="north-2"}'
+        values: 1x2 0x8
+    alert_rule_test:
+      - { eval_time: 4m, alertname: HawserHostLeftDraining }
+      - eval_time: 6m
+        alertname: HawserHostLeftDraining
+        exp_alerts:
+          - exp_labels: { instance: north-1, severity: warning }
+            exp_annotations:
+              summary: north-1 is draining, so it is no standby for any crane
+
   - name: A drained relay is forgotten after an hour
     interval: 1m
     input_series:

@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not keeping up with its datagrams"
 
+      - alert: HawserHostLeftDraining
+        expr: hawser_draining == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is draining, so it is no standby for any crane"
+
       - alert: HawserRelayLeftDraining
         expr: hawser_relay_draining == 1
         for: 1h

@@ -16,6 +16,9 @@ macro_rules! faults {
         #[non_exhaustive]
         pub enum Fault {
             $($(#[$doc])* #[serde(rename = $name)] $fault,)*
+            /// A fault that only the release of the process that has named it knows.
+            #[serde(other, rename = "unknown")]
+            Unknown,
         }
 
         impl Fault {
@@ -23,6 +26,7 @@ macro_rules! faults {
             pub fn name(self) -> &'static str {
                 match self {
                     $(Self::$fault => $name,)*
+                    Self::Unknown => "unknown",
                 }
             }
         }
@@ -164,6 +168,9 @@ impl Fault {
         Self::ClockClaim,
         Self::Degraded,
     ];
+
+    /// Those that a status can have, and that a command of 0.3 cannot read. Later commands read any.
+    pub(crate) const SINCE_0_4: [Self; 2] = [Self::DeskGetsNothing, Self::CopyMissing];
 
     /// The fault that an alarm reports.
     pub(crate) fn of_alarm(alarm: Alarm) -> Self {

@@ -93,6 +93,9 @@ pub struct EndpointStatus {
     /// For how many of them it is a console that stands by.
     #[serde(default)]
     pub standing_by: usize,
+    /// Whether it is giving its cranes away. It then takes none over, also of those that it stands by for.
+    #[serde(default)]
+    pub draining: bool,
     /// How many of its connections are between a desk and a host.
     #[serde(default)]
     pub desk_connections: usize,
@@ -318,6 +321,9 @@ pub enum PathState {
     Down,
     /// Receiving: its relay sent false equations, and its recoded datagrams are ignored.
     Quarantined,
+    /// A state that only the release of the process knows.
+    #[serde(other)]
+    Unknown,
 }
 
 /// What went over a path in one direction. A figure is absent when there is nothing to base it on.
@@ -347,7 +353,7 @@ enum DirectionName {
 }
 
 impl PathState {
-    /// Every one.
+    /// Every one that this release has.
     pub const ALL: [Self; 5] =
         [Self::Active, Self::Probing, Self::Suspect, Self::Down, Self::Quarantined];
 
@@ -359,6 +365,7 @@ impl PathState {
             Self::Suspect => "suspect",
             Self::Down => "down",
             Self::Quarantined => "quarantined",
+            Self::Unknown => "unknown",
         }
     }
 }
@@ -385,13 +392,13 @@ impl PathStatus {
 }
 
 impl Status {
-    /// Whether it should be given traffic: a relay that is not draining, or an endpoint with a
-    /// stream that is up.
+    /// Whether it should be given traffic: it is not draining, and an endpoint has a stream that is up.
     pub fn is_ready(&self) -> bool {
         match &self.service {
             Service::Relay(relay) => !relay.draining,
             Service::Endpoint(endpoint) => {
-                endpoint.troubled(Fault::Down) < endpoint.senders + endpoint.receivers
+                !endpoint.draining
+                    && endpoint.troubled(Fault::Down) < endpoint.senders + endpoint.receivers
             }
         }
     }

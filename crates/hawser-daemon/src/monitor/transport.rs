@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use super::release::USER_AGENT;
 use super::tls::{self, Identity};
 
 /// Longer than a process takes to say that its workers are not answering.
@@ -40,7 +41,7 @@ pub enum Location {
     Tls(String, Identity),
 }
 
-type Answer = (StatusCode, Bytes);
+pub type Answer = (StatusCode, Bytes);
 
 impl Location {
     /// A local socket is connected at once, since that may block. Inside the runtime it would hold up the requests of all
@@ -57,6 +58,7 @@ impl Location {
             Self::Plain(address) | Self::Tls(address, _) => (address.as_str(), None),
         };
         let request = Request::builder().method(method).uri(page).header(header::HOST, host);
+        let request = request.header(header::USER_AGENT, USER_AGENT);
         let request = request.header(header::CONTENT_TYPE, "application/json").body(body);
         async move {
             let request = request.map_err(io::Error::other)?;

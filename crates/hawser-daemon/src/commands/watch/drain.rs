@@ -110,10 +110,12 @@ fn find_console(pid: Option<u32>) -> anyhow::Result<Target> {
                 && as_relay(target.status(0)?).is_none()
                 && !target.cranes()?.names.is_empty())
         };
-        let silent =
-            || format!("{target} does not answer; try again, or choose another with --pid");
-        if is_console().with_context(silent)? {
-            targets.push(target);
+        match is_console() {
+            Ok(is_console) => targets.extend(is_console.then_some(target)),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => bail!("{target}: {error}"),
+            Err(error) => {
+                bail!("{target} does not answer; try again, or choose another with --pid: {error}")
+            }
         }
     }
     match <[_; 1]>::try_from(targets) {
@@ -156,12 +158,18 @@ fn drain_relay(
 }
 
 fn find_relay(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, SocketAddr)> {
+    let answers = ask(local()?, 0, &[]);
+    let other_release = answers.iter().find_map(|(target, status)| {
+        let error = status.as_ref().err().filter(|it| it.kind() == io::ErrorKind::Unsupported)?;
+        Some(format!("{target}: {error}"))
+    });
     let relay = |(target, status): super::Answer| Some((target, as_relay(status.ok()?)?.listen));
-    let mut relays: Vec<_> = ask(local()?, 0, &[]).into_iter().filter_map(relay).collect();
+    let mut relays: Vec<_> = answers.into_iter().filter_map(relay).collect();
     relays.retain(|(target, listen)| target.has_bound(*listen).unwrap_or(false));
     let mut fitting = relays.iter().filter(|(_, listen)| wanted.is_none_or(|it| it == *listen));
     match (fitting.next(), fitting.next()) {
         (Some((target, listen)), None) => Ok((target.clone(), *listen)),
+        (None, _) if let Some(error) = other_release => bail!(error),
         _ if relays.is_empty() => {
             bail!(
                 "no relay answers on this machine; run this on the relay's, or give --console to move a centre's cranes"

@@ -1,6 +1,7 @@
 //! `hawser take` and `hawser release`
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::io::ErrorKind::{ConnectionRefused, Unsupported};
 use std::process::ExitCode;
 use std::sync::mpsc;
@@ -10,9 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use hawser::config::text::check_name;
 use hawser::runtime::TakeIf;
+use hawser::runtime::batches::{self, BATCH};
 use parking_lot::Mutex;
 
-use super::batches::{self, BATCH, Outcome};
 use super::drain::SOME_UNHEARD;
 use super::remote::Remote;
 use crate::monitor::{self, Target};
@@ -29,6 +30,10 @@ const LONGEST_WAIT: Duration = Duration::from_millis(2_500);
 const HEARD_WITHIN: Duration = Duration::from_secs(2);
 /// How often a long command says how far it has got.
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+
+type Outcome = batches::Outcome<String>;
+/// How a command gets a process's list.
+type List = fn(&Target) -> io::Result<monitor::Cranes>;
 
 /// Take control of cranes, with all their streams, from whichever consoles have them
 ///
@@ -84,8 +89,8 @@ struct Consoles {
     processes: Vec<Target>,
     /// By each one's index, those of its cranes that the command is for.
     listed: BTreeMap<usize, monitor::Cranes>,
-    /// Those that have not answered, and may have cranes that the command is for.
-    silent: Vec<Target>,
+    /// What is wrong with those that have given no list, and may have cranes that the command is for.
+    unlisted: Vec<String>,
 }
 
 pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Result<ExitCode> {
@@ -97,7 +102,7 @@ pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Resul
     };
     let is_for_own = taken && !cranes.all && cranes.names.is_empty();
     cranes.all |= is_for_own;
-    let mut consoles = cranes.find_consoles(waiting)?;
+    let mut consoles = cranes.find_consoles(Target::cranes_to_take, waiting)?;
     let unheard =
         Mutex::new(if taken { consoles.keep_only_taken(is_for_own)? } else { Vec::new() });
     let count = consoles.command("is in control of", |process, listed, names, report| {
@@ -108,7 +113,7 @@ pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Resul
             unheard.lock().extend(others);
             Ok(outcomes)
         };
-        batches::run(names, take, report);
+        batches::run(names, take, failure, report);
     })?;
     let mut unheard = unheard.into_inner();
     if !unheard.is_empty() {
@@ -125,19 +130,25 @@ pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Resul
 
 /// It has no batches, since the console must stop sending to all at once.
 pub fn release(Release { cranes }: Release) -> anyhow::Result<ExitCode> {
-    cranes.find_consoles(false)?.command("has released", |process, listed, names, report| {
-        match process.set_in_control(listed, names, false) {
+    cranes.find_consoles(Target::cranes, false)?.command(
+        "has released",
+        |process, listed, names, report| match process.set_in_control(listed, names, false) {
             Ok(errors) => names.iter().map(|&it| it.to_owned()).zip(errors).for_each(report),
-            Err(error) => names.iter().for_each(|name| report(batches::failure(name, &error))),
-        }
-    })?;
+            Err(error) => names.iter().for_each(|name| report(failure(name, &error))),
+        },
+    )?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The outcome for a crane whose endpoint has given none.
+fn failure(name: &str, error: &io::Error) -> Outcome {
+    (name.to_owned(), Some(format!("peer `{name}`: {error}")))
 }
 
 impl Cranes {
     /// Nothing is commanded unless each crane has exactly one console here. For the cranes that are `waiting`, each
     /// console decides by itself.
-    fn find_consoles(&self, waiting: bool) -> anyhow::Result<Consoles> {
+    fn find_consoles(&self, list: List, waiting: bool) -> anyhow::Result<Consoles> {
         let Self { names, all, pid, remote } = self;
         for name in names {
             check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
@@ -152,18 +163,21 @@ impl Cranes {
         for (index, process) in processes.iter().cloned().enumerate() {
             let (answer, pid) = (answer.clone(), *pid);
             thread::spawn(move || {
-                cranes_of(&process, pid).map(|cranes| answer.send((index, cranes)).ok())
+                cranes_of(&process, list, pid).map(|cranes| answer.send((index, cranes)).ok())
             });
         }
         drop(answer);
         let (mut of_crane, mut listed, mut silent) =
             (BTreeMap::new(), BTreeMap::new(), processes.clone());
-        let needs_all = *all || waiting;
+        let (needs_all, mut unlisted) = (*all || waiting, Vec::new());
         // A single host that is far away holds up no other.
         let is_bounded = needs_all && (is_local || processes.len() > 1);
         let mut until = Instant::now() + if is_bounded { ALL_WAIT } else { LONGEST_WAIT };
         while let Ok((index, cranes)) = answers.recv_timeout(until - Instant::now()) {
             silent.retain(|it| *it != processes[index]);
+            let refused =
+                |error: &io::Error| unlisted.push(format!("{}: {error}", processes[index]));
+            let Ok(cranes) = cranes.inspect_err(refused) else { continue };
             // An initiator with no list at all may be anything, such as a crane that calls its centre.
             let is_console = cranes.names.iter().any(|(_, is_listed)| *is_listed);
             if *all && !is_console && !cranes.names.is_empty() {
@@ -189,6 +203,11 @@ impl Cranes {
         if missing.is_some() || (of_crane.is_empty() && !may_wait) {
             let crane =
                 missing.map_or("a crane with `consoles`".into(), |name| format!("`{name}`"));
+            ensure!(
+                unlisted.is_empty(),
+                "{}\nno other is a console of {crane}",
+                unlisted.join("\n")
+            );
             ensure!(is_local, "no host that answers is a console of {crane}");
             if let Some(process) = silent.first() {
                 bail!(
@@ -200,25 +219,32 @@ impl Cranes {
                  Another user's endpoint must be named with --pid"
             );
         }
-        silent.retain(|_| needs_all);
+        unlisted.extend(silent.iter().map(|it| format!("{it} does not answer")));
+        unlisted.retain(|_| needs_all);
         for (index, cranes) in &mut listed {
             cranes.names.retain(|(name, _)| waiting || of_crane.get(name) == Some(index));
         }
         listed.retain(|_, cranes| !cranes.names.is_empty());
-        Ok(Consoles { processes, listed, silent })
+        Ok(Consoles { processes, listed, unlisted })
     }
 }
 
-/// A process that has ended, a relay and a stranger have none. After any other error its cranes are not known.
-fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
-    let ask = |is_trusted| if is_trusted { process.cranes() } else { Ok(Default::default()) };
+/// A process that has ended, a relay and a stranger have none. After any other error its cranes are not known, and only
+/// another release counts as an answer.
+fn cranes_of(
+    process: &Target,
+    list: List,
+    named: Option<u32>,
+) -> Option<io::Result<monitor::Cranes>> {
+    let ask = |is_trusted| if is_trusted { list(process) } else { Ok(Default::default()) };
     match process.is_trusted(named).and_then(ask) {
-        Err(error) if process.pid().is_none() || error.kind() == Unsupported => {
+        Err(error) if error.kind() == Unsupported => Some(Err(error)),
+        Err(error) if process.pid().is_none() => {
             errln!("{process}: {}", error.to_string().replace(char::is_control, " "));
             None
         }
-        Err(error) if error.kind() == ConnectionRefused => Some(Default::default()),
-        outcome => outcome.ok(),
+        Err(error) if error.kind() == ConnectionRefused => Some(Ok(Default::default())),
+        outcome => outcome.ok().map(Ok),
     }
 }
 
@@ -282,9 +308,7 @@ impl Consoles {
         if total > BATCH && done > 0 {
             show(done);
         }
-        let skipped = self.silent.iter();
-        errors
-            .extend(skipped.map(|it| format!("{it} does not answer, so its cranes were left out")));
+        errors.extend(self.unlisted.iter().map(|it| format!("{it}, so its cranes were left out")));
         if errors.is_empty() { Ok(done) } else { Err(anyhow!(errors.join("\n"))) }
     }
 }

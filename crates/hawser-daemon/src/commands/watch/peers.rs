@@ -13,24 +13,28 @@ pub struct Joined<'a> {
     /// The process whose figures are shown: the one that serves the peer, or else the one at which that is worst.
     pub pid: u32,
     pub peer: &'a PeerStatus,
+    /// Whether that process is draining.
+    pub is_draining: bool,
     /// The same peer at the other processes.
     others: Vec<&'a PeerStatus>,
 }
 
 /// Worst first. A desk has another id at each host, but for its number.
 pub fn join<'a>(endpoints: &[(u32, &'a EndpointStatus)]) -> Vec<Joined<'a>> {
-    let all = endpoints.iter().flat_map(|&(pid, it)| it.peers.iter().map(move |peer| (pid, peer)));
+    let all = endpoints
+        .iter()
+        .flat_map(|&(pid, it)| it.peers.iter().map(move |peer| ((pid, it.draining), peer)));
     let mut all = Vec::from_iter(all);
     all.sort_by(|(_, one), (_, other)| one.worst_first(other));
     let (mut joined, mut places) = (Vec::<Joined>::new(), HashMap::new());
     let serves = |it: &PeerStatus| (!it.is_unused(), it.is_connected());
-    for (pid, peer) in all {
+    for ((pid, is_draining), peer) in all {
         let id = if peer.of_desk { peer.id & u32::from(u16::MAX) } else { peer.id };
         let place = *places.entry((&peer.name, id, peer.role)).or_insert(joined.len());
         match joined.get_mut(place) {
-            None => joined.push(Joined { pid, peer, others: Vec::new() }),
+            None => joined.push(Joined { pid, peer, is_draining, others: Vec::new() }),
             Some(known) if serves(peer) > serves(known.peer) => {
-                known.pid = pid;
+                (known.pid, known.is_draining) = (pid, is_draining);
                 known.others.push(std::mem::replace(&mut known.peer, peer));
             }
             Some(known) => known.others.push(peer),

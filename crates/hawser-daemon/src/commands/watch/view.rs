@@ -91,13 +91,16 @@ fn endpoint_state(endpoint: &EndpointStatus) -> Cell {
     let streams = endpoint.senders + endpoint.receivers;
     let mut text =
         format!("{}, {}", counted(endpoint.connections, "peer"), counted(streams, "stream"));
-    if endpoint.standing_by > 0 {
+    if endpoint.draining {
+        text += ", draining";
+    } else if endpoint.standing_by > 0 {
         text += &format!(", standby for {}", endpoint.standing_by);
     }
     for (&trouble, count) in &endpoint.troubles {
         text += &format!(", {count} {}", words(trouble.name()));
     }
-    Cell::new(text, endpoint.troubles.keys().next().map_or(Tone::Good, |&worst| tone(worst)))
+    let at_best = if endpoint.draining { Tone::Doubtful } else { Tone::Good };
+    Cell::new(text, endpoint.troubles.keys().next().map_or(at_best, |&worst| tone(worst)))
 }
 
 fn relay_state(relay: &RelayStatus) -> Cell {
@@ -176,6 +179,7 @@ fn peer_state(joined: &Joined) -> Cell {
         Some((_, trouble @ Fault::DeskGetsNothing)) if peer.standing_by => {
             (format!("standby, {}", words(trouble.name())), tone(trouble))
         }
+        _ if peer.standing_by && joined.is_draining => ("drained".into(), Tone::Doubtful),
         _ if peer.standing_by => ("standby".into(), Tone::Good),
         _ if !peer.link_up => ("down".into(), Tone::Bad),
         Some((StreamStatus { name, .. }, trouble)) => {

@@ -1,7 +1,7 @@
 //! The pages for Prometheus, health checks and `hawser status`. Their failures are lines of text.
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer};
 use super::{Caller, Options, Problem, Shared, aside, json};
 use crate::incidents::{Entry, Excerpt, Query};
 use crate::monitor::sampler::Subject;
-use crate::monitor::{Status, Summary, metrics};
+use crate::monitor::{Status, Summary, metrics, release};
 
 /// The peers that have all their series, unless a scrape asks for another number.
 const NAMED_PEERS: usize = 20;
@@ -35,8 +35,17 @@ pub async fn metrics(api: Shared, Options(Worst { peers, .. }): Options<Worst>) 
     .await
 }
 
-pub async fn status(api: Shared, Options(Worst { peers, ids }): Options<Worst>) -> Response {
-    page(api, move |status| json(&status.with_worst(peers.unwrap_or(usize::MAX), &ids))).await
+pub async fn status(
+    api: Shared,
+    headers: HeaderMap,
+    Options(Worst { peers, ids }): Options<Worst>,
+) -> Response {
+    page(api, move |status| {
+        let status = status.with_worst(peers.unwrap_or(usize::MAX), &ids);
+        release::refusal_of_0_3(&headers, &status)
+            .map_or_else(|| json(&status), |it| unavailable(&it))
+    })
+    .await
 }
 
 pub async fn summary(api: Shared, caller: Caller) -> Response {

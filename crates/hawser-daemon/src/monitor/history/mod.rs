@@ -81,6 +81,7 @@ impl History {
         let streams = || peers.iter().flat_map(|peer| &peer.streams);
         let count = |direction| streams().filter(|stream| stream.direction == direction).count();
         EndpointStatus {
+            draining: false,
             overloaded_s: 0.0,
             connections: peers.len(),
             standing_by: peers.iter().filter(|peer| peer.standing_by).count(),

@@ -70,6 +70,8 @@ impl Page<'_> {
 
     fn endpoint(&mut self, endpoint: &EndpointStatus, worst: usize) -> &'static str {
         self.put("peers", "Peers held.", endpoint.connections);
+        let help = "1 while it gives its cranes away, and takes none over.";
+        self.put("draining", help, u64::from(endpoint.draining));
         let unheard = endpoint.peers.iter().filter(|it| it.is_unused() && !it.link_up);
         let help = "Desks that this host does not hear, or hosts that this desk does not, with no crane between them.";
         self.put("unheard_unused_peers", help, unheard.count());

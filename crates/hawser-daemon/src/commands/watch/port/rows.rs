@@ -3,6 +3,7 @@
 //! A desk is believed about what it gets, since a direct drive passes no host. Nothing is `ok` on no word.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::ErrorKind;
 
 use serde::Serialize;
 
@@ -13,6 +14,7 @@ use crate::switchboard::{DeskState, Mode, OwnCrane};
 
 const HOST_IS_SILENT: &str = "host does not answer";
 const DESK_IS_SILENT: &str = "desk does not answer";
+const OTHER_RELEASE: &str = "another release";
 const DESK_IS_BLACK: &str = "desk gets nothing";
 const STREAM_DOWN: &str = "stream down";
 const DEADLINE_MISSED: &str = "deadline missed";
@@ -122,7 +124,10 @@ impl View {
         };
         let of_hosts = hosts.iter().filter_map(|it| of_machine(it, HOST_IS_SILENT));
         let of_desks = desks.iter().filter_map(|it| of_machine(it, DESK_IS_SILENT));
-        let causes = group(&rows, &Vec::from_iter(of_hosts.chain(of_desks)));
+        let mut of_machines = Vec::from_iter(of_hosts.chain(of_desks));
+        let of_rows = rows.iter_mut().flat_map(|it| &mut it.causes);
+        name_other_releases(of_rows.chain(&mut of_machines), hosts, desks);
+        let causes = group(&rows, &of_machines);
         Self { rows, causes, errors: silent(hosts.iter().chain(desks)) }
     }
 
@@ -338,6 +343,24 @@ impl Row {
         self.state = self.causes.first().map_or(Level::Ok, |it| it.level);
         let mut seen = BTreeSet::new();
         self.causes.retain(|it| seen.insert((it.cause.clone(), it.machine.clone())));
+    }
+}
+
+/// A machine of another release tells as little as one that is silent, but it has answered.
+fn name_other_releases<'a>(
+    findings: impl Iterator<Item = &'a mut Finding>,
+    hosts: &[Answer<Summary>],
+    desks: &[Answer<Summary>],
+) {
+    let is_other =
+        |it: &Answer<Summary>| it.1.as_ref().is_err_and(|it| it.kind() == ErrorKind::Unsupported);
+    let others = hosts.iter().chain(desks).filter(|it| is_other(it));
+    let others = BTreeSet::from_iter(others.map(|it| &it.0.name));
+    let all_hosts_answer = hosts.iter().all(|it| it.1.is_ok() || is_other(it));
+    for finding in findings.filter(|it| [HOST_IS_SILENT, DESK_IS_SILENT].contains(&&*it.cause)) {
+        if finding.machine.as_ref().map_or(all_hosts_answer, |it| others.contains(it)) {
+            finding.cause = OTHER_RELEASE.into();
+        }
     }
 }
 

@@ -17,8 +17,12 @@ fn view(cranes: usize, said: &[Said]) -> View {
     let cranes = Vec::from_iter((1..=cranes).map(|it| machine(&format!("crane-{it:04}"))));
     let machines = Vec::from_iter(said.iter().map(|it| machine(it.0)));
     let answers = machines.iter().zip(said).map(|(machine, (_, value))| {
-        let answer = (!value.is_null()).then(|| serde_json::from_value(value.clone()).unwrap());
-        (machine, answer.ok_or(io::Error::other("refused")))
+        let answer = match value {
+            Value::Null => Err(io::Error::other("refused")),
+            Value::String(release) => Err(io::Error::new(io::ErrorKind::Unsupported, &**release)),
+            value => Ok(serde_json::from_value(value.clone()).unwrap()),
+        };
+        (machine, answer)
     });
     let (desks, hosts): (Vec<_>, Vec<_>) = answers.partition(|it| it.0.name.starts_with("desk"));
     View::new(&cranes, &hosts, &desks)
@@ -65,6 +69,15 @@ fn desk(crane: usize, mode: &str, black: Option<&str>, faults: &[&str]) -> Value
     let own =
         json!({"crane": crane, "mode": mode, "black": black, "sends": true, "is_idle": false});
     json!({"own": [own, troubles(faults)]})
+}
+
+#[test]
+fn a_machine_of_another_release_is_not_said_to_be_silent() {
+    let old = |name| (name, json!("0.3.0"));
+    for said in [[old("n1"), old("n2")], [("n1", host(&[])), old("desk-0001")]] {
+        let shown = shown(&said);
+        assert!(shown.contains("another release (") && !shown.contains("not answer"), "{shown}");
+    }
 }
 
 #[test]
