@@ -61,6 +61,10 @@ pub enum Refusal {
     DeskUnheard,
     /// The host does not have the crane.
     CraneUnheard,
+    /// The desk has yet to say in this session what it has, and by which route it drives.
+    DeskPending,
+    /// The crane has yet to say whether the desk still has this assignment, so that this is a repeat.
+    CranePending,
     /// The desk drives directly, and the host's file does not allow that.
     NotDirectHere,
     /// The same, and the crane's does not.
@@ -144,6 +148,9 @@ impl Host {
         }
         let run =
             crane.run.filter(|_| hears_crane && !self.is_stopping).ok_or(Refusal::CraneUnheard)?;
+        if desk.claim_since(0).is_none() {
+            return Err(Refusal::DeskPending);
+        }
         let direct = direct.filter(|_| controls);
         let version = desk.direct.unwrap_or_default();
         if direct.is_some() && desk.direct.is_none() {
@@ -159,10 +166,16 @@ impl Host {
             None if is_overtaken => return Err(Refusal::TooOld),
             None => {}
         }
-        let is_same = |Service { is_listed, assignment: it, .. }: &Service| {
-            *is_listed && (it.crane, it.mode, it.drives_directly()) == (to, mode, direct.is_some())
+        let is_same = |it: &Assignment| {
+            (it.crane, it.mode, it.drives_directly()) == (to, mode, direct.is_some())
         };
-        let is_repeat = desk.service.as_ref().is_some_and(|it| it.is_confirmed && is_same(it));
+        if desk.unchecked().is_some_and(|it| is_same(it) && self.has_crane_of(it)) {
+            return Err(Refusal::CranePending);
+        }
+        let is_repeat = desk
+            .service
+            .as_ref()
+            .is_some_and(|it| it.is_confirmed && it.is_listed && is_same(&it.assignment));
         let is_under_way = desk.service.as_ref().is_some_and(|it| {
             !it.is_confirmed
                 && (it.assignment.crane, it.assignment.mode, &it.assignment.operator)

@@ -61,6 +61,14 @@ impl Desk {
             .filter(|it| holding.is_confirmed && self.end_of(it.grant).is_none())
     }
 
+    /// The assignment that it gets as soon as its crane has listed that.
+    pub fn unchecked(&self) -> Option<&Assignment> {
+        match &self.service {
+            Some(it) => Some(&it.assignment).filter(|_| it.is_confirmed && !it.is_listed),
+            None => self.claimed().filter(|_| self.command.is_none()),
+        }
+    }
+
     /// Whether it has control of a crane, at any host, as far as this one knows.
     pub fn controls(&self) -> bool {
         let held = self.service.as_ref().map(|it| &it.assignment).or(self.claimed());
@@ -277,17 +285,11 @@ impl Host {
     /// Asks the crane about what the desk claims and does not get here, or has left.
     fn ask_about_claim(&mut self, number: u16) {
         let desk = &self.desks[&number];
-        let wanted = match &desk.service {
-            Some(service) => {
-                Some(&service.assignment).filter(|_| service.is_confirmed && !service.is_listed)
-            }
-            None => desk.claimed().filter(|_| desk.command.is_none()),
-        };
         let leaving = desk.claim.as_ref().and_then(|it| it.holding.leaving.as_ref());
         let is_unsettled = |it: &&Assignment| {
             desk.end_of(it.grant).map_or(Some(*it) == leaving, |it| !it.at_crane)
         };
-        let checks = wanted.map(|it| (Verb::Check, it)).into_iter();
+        let checks = desk.unchecked().map(|it| (Verb::Check, it)).into_iter();
         let all = checks.chain(desk.named().filter(is_unsettled).map(|it| (Verb::End, it)));
         let all = all.filter(|it| self.has_crane_of(it.1) && !self.is_stopping);
         for (verb, crane, grant) in Vec::from_iter(all.map(|(verb, it)| (verb, it.crane, it.grant)))

@@ -211,3 +211,29 @@ fn a_client_that_may_change_only_watchers_ends_no_drive() {
         }
     }
 }
+
+/// A client repeats it until it succeeds, at each step in which a host that has restarted hears the desk and the crane.
+#[test]
+fn a_repeat_keeps_its_grant_at_a_host_that_has_yet_to_hear_of_it() {
+    let held_up = [None, Some(Action::FromDesk(0, 0)), Some(Action::FromCrane(0, 0))];
+    for (direct, wire) in ROUTES.into_iter().flat_map(|direct| held_up.map(|it| (direct, it))) {
+        for mode in [Control, Watch] {
+            let mut story = Story(World::new(1, (1, direct), false), Vec::new());
+            assert!(story.command(0, 0, Some(mode)));
+            let before = story.0.desks[0].assignment().cloned();
+            story.0.act(Action::Fault(Fault::HostRestarts(0)));
+            for step in 0.. {
+                story.0.command((0, 0, Some((0, mode)), false), story.0.now.into(), true);
+                if story.0.counts.1.is_none() {
+                    break;
+                }
+                assert!(step < 100, "{:?}", story.0.counts.1);
+                let stalled = wire.filter(|_| step < 20).map_or(0, |it| 1 << it.wire());
+                story.0.next_delivery(stalled).into_iter().for_each(|it| story.0.act(it));
+            }
+            story.0.conclude();
+            assert_eq!((story.0.heal(), story.0.counts.1), (None, Some(Ok(()))));
+            assert_eq!(story.0.desks[0].assignment(), before.as_ref(), "{direct} {wire:?}");
+        }
+    }
+}

@@ -154,6 +154,7 @@ fn check(name: &str) -> Result<(), Problem> {
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
+            Refusal::Pending(refusal) => return Self::from(*refusal),
             Refusal::NoDesk(_) | Refusal::NoCrane(_) => Code::NotFound,
             Refusal::OnlyWatches(_)
             | Refusal::Controls(_)
