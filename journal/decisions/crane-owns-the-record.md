@@ -34,7 +34,7 @@ Only the chosen options were built. The others were weighed by reasoning.
 | a host's reload of a command stream | still ends control | to follow there too. It would work, but the end is safe and documented |
 
 **What is not promised.** A host that does not hear a desk confirms a release on the word of the cranes that it knows the desk to have had. The desk may have got another from another host. Some such case must stay, or a dead desk could never be released.
-A release that has failed is kept, and yields to a later repeat of the assignment once its host hears the desk. If that host gets the crane first, it ends the drive.
+A release that has failed is kept with its date, and yields to a later repeat of the assignment.
 A watcher that was released while it was cut off can get its picture back from a former host, if the crane restarts and goes there first. Control cannot come back so.
 
 ## Measured
