@@ -12,4 +12,4 @@ A lead of [an outside check](../../runs/desks-that-follow.md) (a model), by read
 
 **Test.** `program/api/counts.rs`.
 
-**Not covered.** A crane's restart begins a new count, so what its old run had last sent to a host that is gone by then gets no number. A desk's commands have no such count.
+**Not covered.** A crane's restart begins a new count, so what its old run had last sent to a host that is gone by then gets no number. [XD11](XD11-a-drain-leaves-a-crane-with-no-numbers.md) has a desk's commands.

@@ -10,4 +10,4 @@ Found by the outside check of the first fixes (a model). 0.3.0 has it too.
 
 **Fix.** A send port that is replaced gives up only its socket and its name, and stays until its last stream is removed. The `desk` line of a desk's own reload has the cause `reloaded`.
 
-**Test.** `accounts/desks.rs` demands an end in each of the three logs for every epoch but the last, and that cause.
+**Test.** `accounts/desks.rs` demands an end in each of the three logs for every epoch but the last. `api::edits` has that cause, and the ends on both routes. The outside test of desks found it again as XD12.

@@ -149,9 +149,9 @@ impl Pair<'_> {
         gone.chain(added.map(|it| (it, Effect::Starts(it.name.clone())))).collect()
     }
 
-    fn changes_a_switched_stream(&self, direction: Direction) -> bool {
-        let is_passed_on = |it: &StreamSettings| it.switched.is_some() && !it.carries_copy();
-        self.streams().iter().any(|it| is_passed_on(it.0) && it.0.direction == direction)
+    /// For a crane at its host.
+    fn changes_commands(&self) -> bool {
+        self.streams().iter().any(|it| it.0.direction == Direction::Send && it.0.carries_commands())
     }
 
     fn of_streams(&self) -> impl Iterator<Item = Effect> {
@@ -173,7 +173,7 @@ impl Pair<'_> {
 
     fn of_crane_at_host(&self) -> Vec<Effect> {
         let is_switched = self.old.switched().is_some();
-        let ends_control = self.changes_a_switched_stream(Direction::Send) || self.reconnects();
+        let ends_control = self.changes_commands() || self.reconnects();
         let of_desks = match self.new {
             None if is_switched => Some(Effect::EndsAssignments),
             None => Some(Effect::Reconnects),
@@ -197,14 +197,9 @@ impl Pair<'_> {
     }
 
     fn at_desk(&self, drives_directly: bool) -> Vec<Effect> {
-        let keeps_port = |old: &StreamSettings| {
-            self.new
-                .iter()
-                .flat_map(|it| &it.streams)
-                .any(|it| it.name == old.name && it.has_same_port(old))
-        };
-        let mut ports = self.old.streams.iter().filter(|it| it.gateway.is_some());
-        let worst = match self.new.is_some() && !ports.all(keeps_port) {
+        let loses_port =
+            |new: &PeerSettings| self.old.streams.iter().any(|it| it.loses_port(&new.streams));
+        let worst = match self.new.is_some_and(loses_port) {
             true => Some(Effect::LosesCrane),
             false if drives_directly => self.reconnects().then_some(Effect::LosesCraneThroughHost),
             false => self.reconnects().then_some(Effect::LosesCrane),

@@ -19,6 +19,8 @@ pub(super) struct Ends {
     pub outputs: BTreeMap<String, Output>,
     /// A crane's outputs that are closing. It may deliver a former desk's messages of them until they have gone.
     pub closing: Vec<Arc<Queue>>,
+    /// The desk that a crane [obeys](Self::obey).
+    driver: Option<u16>,
 }
 
 pub(super) struct Output {
@@ -62,6 +64,7 @@ impl Ends {
 
     /// Stops all that goes to it, and leaves its epochs as they are.
     pub fn unplug(&mut self) {
+        self.driver = None;
         self.outputs.values_mut().for_each(Output::unplug);
         self.sources.values().for_each(|it| it.set_controller(None));
     }
@@ -81,11 +84,28 @@ impl Ends {
 
     /// For a crane whose epochs are this desk's already: gives it those that the desk begins for it from now on.
     pub fn obey(&mut self, desk: &Self) {
+        self.unplug();
+        desk.sources.values().for_each(|it| it.reserve(self.number));
+        self.driver = Some(desk.number);
+        self.join_driver(desk);
+    }
+
+    /// Joins the streams that are not joined yet, if it obeys this desk. A reload can bring new ones to either.
+    pub fn join_driver(&mut self, desk: &Self) {
+        if self.driver != Some(desk.number) {
+            return;
+        }
+        desk.sources.values().filter(|it| !it.is_reserved()).for_each(|it| it.reserve(self.number));
         for (name, source) in &self.sources {
             source.set_controller(desk.outputs.get(name).map(|it| it.queue.clone()));
         }
         for (name, output) in &mut self.outputs {
-            desk.sources.get(name).into_iter().for_each(|it| output.plug(it, Some(self.number)));
+            if let Some(source) = desk.sources.get(name).filter(|it| !output.is_from(it)) {
+                if output.queue.origin() != desk.number {
+                    output.queue.renew(desk.number);
+                }
+                output.plug(source);
+            }
         }
     }
 
@@ -100,16 +120,14 @@ impl Ends {
                 }
                 continue;
             }
-            let is_new =
-                |it: &&Arc<_>| output.from.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
-            if let Some(source) = crane.sources.get(name).filter(is_new) {
+            if let Some(source) = crane.sources.get(name).filter(|it| !output.is_from(it)) {
                 let is_reloaded = output.from.is_some();
                 output.unplug();
                 match is_reloaded {
                     true => output.queue.end(crane.number, false),
                     false => output.queue.join(crane.number, source.is_heard()),
                 }
-                output.plug(source, None);
+                output.plug(source);
             }
         }
     }
@@ -135,9 +153,13 @@ impl Output {
         Self { queue, is_rtcp, is_for_driver, from: None, is_vacant: false }
     }
 
-    fn plug(&mut self, source: &Arc<Source>, wanted: Option<u16>) {
+    fn is_from(&self, source: &Arc<Source>) -> bool {
+        self.from.as_ref().is_some_and(|it| Arc::ptr_eq(it, source))
+    }
+
+    fn plug(&mut self, source: &Arc<Source>) {
         self.unplug();
-        self.from.insert(source.clone()).plug(&self.queue, wanted);
+        self.from.insert(source.clone()).plug(&self.queue);
     }
 
     fn unplug(&mut self) {

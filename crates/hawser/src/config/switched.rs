@@ -79,11 +79,25 @@ impl StreamSettings {
         shared == *self && self.direction == other.direction
     }
 
+    /// At a desk: whether a reload to these streams moves or removes its port, and so takes the desk's crane away.
+    pub fn loses_port(&self, wanted: &[Self]) -> bool {
+        let place = |it: &Self| (it.direction, it.gateway.map(|it| it.address));
+        self.gateway.is_some()
+            && self.rtp != Some(Rtp::Control)
+            && !wanted.iter().any(|it| it.name == self.name && place(it) == place(self))
+    }
+
+    /// For a stream from a desk to its crane: whether it has commands, and not RTCP or the desks' tunnel.
+    pub fn carries_commands(&self) -> bool {
+        self.is_passed_on() && self.rtp != Some(Rtp::Control) && self.desk_tunnel.is_none()
+    }
+
     /// Takes the settings that belong to a desk's port, and not to one host's stream.
     fn share_port_of(&mut self, other: &Self) {
         (self.gateway, self.interface) = (other.gateway, other.interface.clone());
         (self.rtp, self.silent_after) = (other.rtp, other.silent_after);
         (self.tells_checked, self.splices) = (other.tells_checked, other.splices);
+        self.desk_tunnel.clone_from(&other.desk_tunnel);
     }
 
     /// How its connection delivers. A host passes each message on as it comes, and the far end restores the order.

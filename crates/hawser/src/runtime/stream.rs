@@ -12,6 +12,7 @@ use slab::Slab;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::hidden::Hidden;
+use super::last_place::LastPlace;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
 use super::tail::Tail;
@@ -65,6 +66,8 @@ pub(super) struct Stream {
     pub epoch: Cell<Option<Epoch>>,
     /// The place of a send stream's present or next epoch, unless its messages are another's.
     pub count: Cell<Option<Count>>,
+    /// At a crane, for the commands that come through a host.
+    pub last_place: LastPlace,
     /// It has had no epoch since a switch, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
     /// At a crane: its adapter has the stream of another connection.
@@ -113,6 +116,8 @@ impl Stream {
             let adapter = &mut adapters.all[self.adapter];
             adapter.note_unchecked(self.key, since);
             adapter.onward(self.key).into_iter().for_each(|it| connection.set_onward(self.id, it));
+        } else if self.origin.get().is_some() {
+            self.report_gap(connection, adapters);
         }
         if now < self.settle_at.get() {
             return;
@@ -151,6 +156,18 @@ impl Stream {
     fn pass_count(&self, connection: &mut Connection, adapters: &mut Adapters) {
         if let Some(counted) = self.epoch.get().and_then(|it| connection.poll_count(it)) {
             adapters.all[self.adapter].note_count(self.key, counted);
+        }
+    }
+
+    /// Reports the commands that a desk has sent between the last epoch and this one, once their count shows them.
+    fn report_gap(&self, connection: &mut Connection, adapters: &mut Adapters) {
+        if let Some(epoch) = self.epoch.get()
+            && let Some(Counted::First(first)) = connection.poll_count(epoch)
+            && let Some((last, end)) = self.last_place.advance(epoch, first)
+            && let Some(numbers) = self.tail.take_unreported(last, end)
+        {
+            adapters.all[self.adapter].flush();
+            adapters.all[self.adapter].handle_lost_after_end(self.key, last, numbers);
         }
     }
 
@@ -421,6 +438,12 @@ impl<'a> Dispatcher<'a> {
             (ConnectionEvent::EpochEnded { .. }, Direction::Receive, true) => {
                 self.flush();
                 stream.pass_count(connection, self.adapters);
+            }
+            (ConnectionEvent::EpochEnded { epoch, next, .. }, Direction::Receive, false)
+                if stream.origin.get().is_some() =>
+            {
+                stream.report_gap(connection, self.adapters);
+                stream.last_place.note_end(epoch, next);
             }
             _ => {}
         }

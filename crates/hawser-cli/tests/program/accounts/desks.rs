@@ -198,12 +198,9 @@ impl Run {
             Ending::Release => self.command("desk release desk"),
         }
         self.step();
-        // As `docs/desks.md` says: a change of a desk's port does, or of a host's stream of commands.
+        // As `docs/desks.md` says: a change of a host's stream of commands does, and a desk's new deadline does not.
         let ends_control = match ending {
-            Ending::Reload(entry) => match self.files.names {
-                ["desk", _] => OWNERS[entry] != FAR_END,
-                _ => OWNERS[entry] == FAR_END,
-            },
+            Ending::Reload(entry) => self.files.names[0] == "desk" && OWNERS[entry] == HOST,
             Ending::Release => true,
         };
         let is_hosts = matches!(ending, Ending::Reload(entry) if OWNERS[entry] == HOST);

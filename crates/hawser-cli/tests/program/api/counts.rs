@@ -184,6 +184,44 @@ fn so_does_what_a_drain_a_take_and_a_restart_cut_off() {
 }
 
 #[test]
+fn commands_that_a_takeover_a_take_or_a_drain_cuts_off_get_numbers_at_their_crane() {
+    let Some(mut site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    let commands = UdpSocket::bind("127.0.0.1:7302").unwrap();
+    commands.set_nonblocking(true).unwrap();
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    await_messages(&commands);
+    site.nodes[NORTH].signal(Signal::KILL);
+    await_messages(&commands);
+    site.nodes[NORTH] = start(&site.fixture, NORTH);
+    for words in ["take --taken", "drain --console"] {
+        site.command(NORTH, words);
+        await_messages(&commands);
+    }
+    site.camera = None;
+    site.nodes[FIRST_DESK].stop(Signal::TERM);
+    let sum = |node, event, key| -> u64 {
+        site.lines_of(node, "commands", event).iter().flat_map(|it| it[key].as_u64()).sum()
+    };
+    let sent = sum(FIRST_DESK, "epoch_ended", "next");
+    let numbered = || sum(CRANE, "epoch_ended", "next") + sum(CRANE, "lost_after_end", "count");
+    eventually("the crane has a number for each", || numbered() >= sent);
+    assert_eq!(numbered(), sent);
+}
+
+#[test]
+fn a_desk_whose_reloads_open_its_port_anew_gets_a_number_for_each_message() {
+    let Some(site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    let mut last = "name = \"video\"".to_owned();
+    for seconds in 20..24 {
+        let keys = format!("name = 'video', silent_after = '{seconds}s'");
+        site.edit(&std::mem::replace(&mut last, keys.clone()), &keys);
+        site.reload(&[RECORDER]);
+        site.await_pictures();
+    }
+    site.expect_every_number_once();
+}
+
+#[test]
 fn a_recorder_keeps_its_epoch_through_every_switch_between_a_crane_and_the_copies_of_its_drivers() {
     let Some((site, _)) = driven() else { return };
     site.await_pictures();

@@ -6,6 +6,7 @@ mod control;
 mod counts;
 mod delays;
 mod desks;
+mod edits;
 mod endings;
 mod following;
 mod forwarding;

@@ -237,6 +237,25 @@ fn only_the_desk_in_control_passes_and_each_change_resets_its_flows() {
     assert!(!on("centre", "ip address").contains("10.89."), "the host has no way in");
 }
 
+#[test]
+fn an_edit_of_the_tunnel_ends_no_drive() {
+    let Some(()) = may_make_devices() else { return };
+    let (terminal, plcs) = (Terminal::start(), Plc::of_each_crane());
+    let drives = [(0, 0), (2, 1)];
+    drives.into_iter().for_each(|(desk, crane)| terminal.control(desk, crane));
+    let new = "forward = [{ name = 'hoist', port = 503, to = '10.5{n}.0.1:5020' },";
+    terminal.fixture.edit("inventory.toml", "forward = [", new);
+    terminal.fixture.edit("inventory.toml", "\"5s\"", "\"6s\"");
+    terminal.fixture.run("fleet inventory.toml --out out");
+    for service in [&terminal.host].into_iter().chain(&terminal.desks).chain(&terminal.cranes) {
+        service.reload().unwrap();
+    }
+    for (desk, crane) in drives {
+        eventually("the tunnel is back", || pings(DESKS[desk], CRANE));
+        plcs[crane].serve(desk, 503);
+    }
+}
+
 /// The desk's kernel repeats the write, and its application the request, but only later.
 #[test]
 fn what_a_desk_wrote_while_it_stood_still_reaches_no_crane() {

@@ -1,4 +1,4 @@
-//! Numbers the messages that a crane has sent between two epochs of a desk's port.
+//! Numbers the messages that a crane has sent between two epochs of a desk's port, and lets the crane do that for commands.
 //!
 //! Its host tells the true end of an epoch if it can. But another host, or the crane itself, knows only where its own epoch
 //! begins in the crane's count.
@@ -89,6 +89,26 @@ impl Ended {
             .iter_mut()
             .take_while(|it| it.stage == Stage::Counted)
             .for_each(|it| it.stage = stage);
+    }
+}
+
+/// The count of a port's commands under one grant, through whichever hosts they go.
+#[derive(Default)]
+pub(super) struct Sent {
+    grant: u64,
+    /// The place after the last epoch. There is none until that has ended.
+    reached: Option<Count>,
+}
+
+impl Sent {
+    /// Returns the place of an epoch that begins.
+    pub fn begin(&mut self, grant: u64, epoch: Epoch) -> Count {
+        let is_same = std::mem::replace(&mut self.grant, grant) == grant;
+        self.reached.take().filter(|_| is_same).unwrap_or(Count { run: epoch.0, before: 0 })
+    }
+
+    pub fn end(&mut self, first: Option<Count>, next: Seq) {
+        self.reached = first.map(|it| it.after(next.0));
     }
 }
 

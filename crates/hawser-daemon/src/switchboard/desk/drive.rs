@@ -86,12 +86,28 @@ impl OwnDrive {
 
     /// A reload may stop a port's last stream before it starts the same again. The drive's stream then keeps that port open.
     pub fn hold(&self, port: &mut Port, leaving: StreamKey) {
+        let is_same =
+            |it: &StreamSettings| port.has_name(&it.name) && port.settings.has_same_port(it);
         if port.stage == Stage::Open
             && port.streams == [leaving]
-            && self.file.wanted.lock().contains(&port.settings)
+            && self.file.wanted.lock().iter().any(is_same)
         {
             port.streams.extend(port.direct.filter(|&it| it != leaving));
         }
+    }
+
+    pub fn is_reloading(&self) -> bool {
+        !self.file.wanted.lock().is_empty()
+    }
+
+    /// Whether a reload is under way after which no host's stream has this port's settings.
+    pub fn is_outdated(&self, port: &Port) -> bool {
+        self.is_reloading() && !self.file.wanted.lock().contains(&port.settings)
+    }
+
+    /// Whether the desk loses its crane if this port closes now. It keeps that if a reload only opens the port anew.
+    pub fn goes_with(&self, port: &Port) -> bool {
+        !self.is_reloading() || port.settings.loses_port(&self.file.wanted.lock())
     }
 
     /// Returns whether it is another drive, or none after one.
@@ -127,13 +143,16 @@ impl OwnDrive {
         self.drive.is_some() && file.is_none()
     }
 
-    /// See [`Adapter::poll_drive`](hawser::runtime::Adapter::poll_drive).
-    pub fn poll(&mut self, ports: &[Port], crane: &str) -> Option<Option<PeerSettings>> {
+    /// See [`Adapter::poll_drive`](hawser::runtime::Adapter::poll_drive). The drive is to have a stream for each of the `ports`.
+    pub fn poll<'a>(
+        &mut self,
+        ports: impl Iterator<Item = &'a Port>,
+        crane: &str,
+    ) -> Option<Option<PeerSettings>> {
         std::mem::take(&mut self.has_news).then(|| {
             self.told = self.file.contents.lock().clone();
             let (own, host) = self.told.as_deref()?;
-            let open = ports.iter().filter(|it| it.stage == Stage::Open);
-            let streams = open.map(|it| it.settings.clone()).collect();
+            let streams = ports.map(|it| it.settings.clone()).collect();
             let name = format!("{crane}.drive");
             Some(PeerSettings { name, streams, ..self.access.as_ref()?.settings(own, host)? })
         })

@@ -14,6 +14,7 @@ use hawser_worker::{ConnectionHandle, Portion};
 
 use super::super::clock::{entropy, now, unix_time};
 use super::super::peer::{Key, key};
+use super::super::removal::Notice;
 use super::{Host, Worker};
 use crate::Error;
 use crate::config::{Direction, PathSocket, PeerSettings};
@@ -376,7 +377,7 @@ impl Worker {
             .collect()
     }
 
-    /// At a desk. A connection with the same key goes on.
+    /// At a desk. A connection with the same key goes on, and so do its streams with the same names.
     fn set_own_drive(&mut self, wanted: Option<PeerSettings>) -> Result<(), Error> {
         let is_kept = |old: &PeerSettings| {
             wanted.as_ref().is_some_and(|new| {
@@ -398,6 +399,9 @@ impl Worker {
             {
                 self.reroute(&new, path)?;
             }
+        }
+        for stream in old.streams.iter().filter(|it| new.stream(&it.name).is_none()) {
+            self.close_stream(key(&new), &stream.name, Notice::unheeded(new.config.id));
         }
         let mut missing = new.streams.iter().filter(|it| old.stream(&it.name).is_none());
         missing.try_for_each(|it| self.add_stream(&new, it))
