@@ -103,7 +103,9 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     if args.dry_run {
         return ledger.show_effects(&inventory, &output, &plan).map(|()| ExitCode::SUCCESS);
     }
-    if key.keep(&key_file)? {
+    if key.is_new() {
+        Ledger::begin(&output, &key)?;
+        key.save(&key_file)?;
         let advice = "Back it up, and copy it to no host.";
         errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
     }

@@ -46,14 +46,11 @@ impl FleetKey {
         blake3::Hash::from(self.derive("fingerprint")).to_hex()[..32].to_owned()
     }
 
-    /// Writes the key if it is new, and says whether it was.
-    pub fn keep(&self, file: &Path) -> anyhow::Result<bool> {
-        if self.is_new {
-            secrets::create_directory(file.parent().unwrap_or(file))?;
-            let text = Zeroizing::new(format!("{}\n", blake3::Hash::from(*self.bytes)));
-            secrets::create(file, &text, PRIVATE)?;
-        }
-        Ok(self.is_new)
+    /// Writes a new key.
+    pub fn save(&self, file: &Path) -> anyhow::Result<()> {
+        secrets::create_directory(file.parent().unwrap_or(file))?;
+        let text = Zeroizing::new(format!("{}\n", blake3::Hash::from(*self.bytes)));
+        secrets::create(file, &text, PRIVATE)
     }
 
     /// The key of a crane, or of its console. The console's goes with the crane from one centre to

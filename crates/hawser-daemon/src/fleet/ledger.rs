@@ -21,9 +21,10 @@ use super::plan::Plan;
 use super::ports::PortHistory;
 use super::retired::Retired;
 use super::succession::Succession;
-use super::targets::TargetGroup;
+use super::targets::{TARGETS, TargetGroup};
 use super::thefts::{may_mean_a_host, unknown_cranes, unknown_pasts};
 use super::{effects, migration};
+use crate::errln;
 use crate::secrets::{self, Durability};
 
 /// Its name in the output.
@@ -46,6 +47,9 @@ pub struct Ledger {
     /// With the hash of each run that has changed a file, these give each file's [`Lineage`].
     series: u64,
     runs: Vec<u32>,
+    /// The fleet's first run has failed before it made any host's file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_only_begun: bool,
     /// Whether it has seen every run since the fleet's first.
     #[serde(default)]
     is_complete: bool,
@@ -56,6 +60,9 @@ pub struct Ledger {
     /// Those of them in which only the run changes. They are listed last, so that no revocation waits for them.
     #[serde(default)]
     pub(super) unhurried: BTreeSet<String>,
+    /// By its file, where each machine of the last run is asked for its status.
+    #[serde(default)]
+    targets: BTreeMap<String, String>,
     /// By its file, each machine that has left the fleet. Its removal may never have reached it.
     #[serde(default)]
     pub(super) departed: BTreeMap<String, Departed>,
@@ -129,10 +136,11 @@ impl Ledger {
         let fresh =
             |origin| Self { version: VERSION, key: key.fingerprint(), origin, ..Self::default() };
         let mut ledger = match Self::read(output)? {
+            Some(kept) if kept.is_only_begun && output.is_empty() => fresh(Origin::NewFleet),
             Some(kept) if kept.key != key.fingerprint() => {
                 bail!("this is not the key that {} was made with, {WRONG_KEY}", file.display())
             }
-            Some(kept) => kept,
+            Some(kept) => Self { is_only_begun: false, ..kept },
             None if key.is_new() => fresh(Origin::NewFleet),
             None if output.originals().next().is_none() && !adopt => bail!(
                 "{} is missing, so this run could bring back keys that are revoked, or move a crane; {REMEDY}",
@@ -171,7 +179,19 @@ impl Ledger {
 
     /// Whether a fleet has had a run here.
     pub fn is_in(output: &Output) -> bool {
-        !output.is_empty() || output.path(LEDGER).exists()
+        !output.is_empty()
+            || !Self::read(output).is_ok_and(|it| it.is_none_or(|it| it.is_only_begun))
+    }
+
+    /// Call it before a new key is saved. A key with no ledger would look like a restore that has lost that.
+    pub fn begin(output: &Output, key: &FleetKey) -> anyhow::Result<()> {
+        let begun = Self {
+            version: VERSION,
+            key: key.fingerprint(),
+            is_only_begun: true,
+            ..Self::default()
+        };
+        begun.save(output, Durability::Synced)
     }
 
     /// Every host takes the files of a new series, so each gets one.
@@ -336,11 +356,12 @@ impl Ledger {
         output: &Output,
         plan: Plan<'_>,
     ) -> anyhow::Result<()> {
-        self.note_departures(output, &plan);
+        self.note_departures(inventory, output, &plan);
         let changes = output.changes(inventory, &plan, &self)?;
         self.unlisted = changes.iter().cloned().collect();
         changes.iter().for_each(|(name, _)| self.note_earlier(output, name));
-        self.save(output)?;
+        self.save(output, Durability::Synced)?;
+        output.remove_temporaries(&plan);
         migration::remove_small_files(output)?;
         output.list_targets(inventory)?;
         output
@@ -353,7 +374,12 @@ impl Ledger {
         // A host may run under another centre meanwhile, and must not return to an older file.
         self.files.retain(|name, _| plan.has(name) || !name.starts_with("centres/"));
         self.deployed = plan.deployment;
-        self.save(output).context("run this again before you deploy")
+        self.save(output, Durability::Whole).context("run this again before you deploy")?;
+        // No later run prints the list again, so this one must not fail now.
+        if let Err(error) = secrets::sync_name(&output.path(LEDGER)) {
+            errln!("warning: cannot sync {LEDGER}: {error}; deploy, and then check this disk");
+        }
+        Ok(())
     }
 
     /// Prints what the run that it has entered would do, in place of a [`commit`](Self::commit).
@@ -363,7 +389,7 @@ impl Ledger {
         output: &Output,
         plan: &Plan<'_>,
     ) -> anyhow::Result<()> {
-        self.note_departures(output, plan);
+        self.note_departures(inventory, output, plan);
         effects::print(inventory, output, plan, &output.changes(inventory, plan, &self)?)
     }
 
@@ -382,17 +408,30 @@ impl Ledger {
             || self.departed.values().any(|it| it.hash.as_deref() == Some(hash))
     }
 
-    /// Call it while the output still has the last run's targets.
-    fn note_departures(&mut self, output: &Output, plan: &Plan<'_>) {
-        for TargetGroup { targets: [target], labels } in output.targets().unwrap_or_default() {
-            let hash = output.hash(&labels.file).map(|it| it.to_string());
-            self.departed.insert(labels.file, Departed { target, hash });
+    /// Call it while the output still has the last run's files.
+    fn note_departures(&mut self, inventory: &Inventory, output: &Output, plan: &Plan<'_>) {
+        let machines = inventory.machines().into_iter();
+        let targets = machines.map(|it| (it.file(), inventory.target(it))).collect();
+        // A ledger that is new, restored or of an earlier version lacks some.
+        let listed = output.targets().unwrap_or_default().into_iter();
+        let listed = listed.map(|TargetGroup { targets: [target], labels }| (labels.file, target));
+        for (name, target) in
+            std::mem::replace(&mut self.targets, targets).into_iter().chain(listed)
+        {
+            let hash = output.hash(&name).map(|it| it.to_string());
+            self.departed.entry(name).or_insert(Departed { target, hash });
         }
         self.departed.retain(|name, _| !plan.has(name));
+        let is_lost = |it: &&String| !plan.has(it) && !self.departed.contains_key(*it);
+        for name in self.deployed.files().filter(|_| self.is_kept()).filter(is_lost) {
+            errln!(
+                "warning: {TARGETS} has lost the address of {name}, so `hawser fleet status` cannot tell whether that has stopped"
+            );
+        }
     }
 
-    fn save(&self, output: &Output) -> anyhow::Result<()> {
-        secrets::replace(&output.path(LEDGER), Durability::Synced, |file| {
+    fn save(&self, output: &Output, durability: Durability) -> anyhow::Result<()> {
+        secrets::replace(&output.path(LEDGER), durability, |file| {
             let mut out = io::BufWriter::new(file);
             serde_json::to_writer_pretty(&mut out, self)?;
             out.write_all(b"\n").and_then(|()| out.flush())

@@ -86,9 +86,8 @@ pub fn run(
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make the directory {}", directory.display()))?;
     secrets::create_directory(&directory.join("keys"))?;
-    for (name, text, mode) in &files {
-        secrets::create(&directory.join(name), text, *mode)?;
-    }
+    let files = files.iter().map(|(name, text, mode)| (directory.join(name), &**text, *mode));
+    secrets::create_all(&Vec::from_iter(files))?;
 
     if tunnel {
         tunnel::print_next_steps(&directory)?;
