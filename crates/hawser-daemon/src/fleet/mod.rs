@@ -31,6 +31,7 @@ mod thefts;
 mod tunnel;
 mod wiring;
 
+pub use self::deployment::machine_name;
 pub use inventory::Inventory;
 pub use keys::FleetKey;
 pub use ledger::Ledger;

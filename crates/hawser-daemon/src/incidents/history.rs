@@ -1,12 +1,13 @@
 //! What one machine of a fleet remembers: its incidents, and the lines of its log that tell why they came about.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
 use jiff::{SignedDuration, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::names::Names;
 use super::{Record, Store};
 use crate::diagnosis::Fault;
 use crate::log::{Action, Event, Line, wall_time};
@@ -25,6 +26,7 @@ pub struct History {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Query {
+    /// As in [`Entry::crane`].
     pub crane: Option<String>,
     /// Both in seconds since 1970.
     pub from: Option<i64>,
@@ -40,6 +42,9 @@ pub struct Excerpt {
     /// Oldest first. Beyond the times that were asked for, it has what is needed to explain a change of hosts.
     pub entries: Vec<Entry>,
     pub is_cut_short: bool,
+    /// What the machine has last called each crane.
+    #[serde(default)]
+    pub names: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +53,7 @@ pub struct Entry {
     pub time: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
-    /// The crane that it is about. That is not stored, but follows from the earlier entries.
+    /// The crane that it is about, by the name of its file. That is not stored, but follows from the earlier entries.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crane: Option<String>,
     pub what: What,
@@ -113,6 +118,19 @@ impl Entry {
         })
     }
 
+    /// Gives each crane by the name of its file, whatever it was called then.
+    fn resolve(&mut self, names: &Names) {
+        let crane = match &mut self.what {
+            What::Logged(Event::Desk { crane, .. }) => crane.as_mut(),
+            What::Logged(Event::Black { crane, .. } | Event::BlackEnded { crane, .. }) => {
+                Some(crane)
+            }
+            What::Logged(Event::Command(it)) => it.crane.as_mut(),
+            _ => None,
+        };
+        crane.into_iter().chain(&mut self.peer).for_each(|it| *it = names.then(it, &self.time));
+    }
+
     /// Leaves out the people and the clients.
     pub fn anonymise(&mut self) {
         self.record.iter_mut().for_each(|it| it.incident.operator = None);
@@ -146,7 +164,8 @@ impl History {
     pub fn read(&self, query: &Query) -> io::Result<Excerpt> {
         let busy = || io::Error::other("other requests are reading its history; try again");
         let store = self.store.try_lock_for(PATIENCE).ok_or_else(busy)?;
-        let mut entries = store.entries()?;
+        let (mut entries, names) = (store.entries()?, store.names()?);
+        entries.iter_mut().for_each(|it| it.resolve(&names));
         let is_wanted = |crane: &str| query.crane.as_deref().is_none_or(|it| it == crane);
         let desks = entries.iter().filter_map(|it| match &it.what {
             What::Logged(Event::Desk { desk, crane: Some(crane), .. }) if is_wanted(crane) => {
@@ -156,23 +175,28 @@ impl History {
         });
         let desks = HashSet::<_>::from_iter(desks);
         let may_count = |peer: &str| {
-            is_wanted(peer) || desks.contains(peer) || (self.is_desk && !desks.is_empty())
+            names.has_meant(peer, is_wanted)
+                || desks.contains(peer)
+                || (self.is_desk && !desks.is_empty())
         };
         store.for_each_record(may_count, |record| {
             let what = What::Logged(Event::Incident(record.incident.clone().into()));
-            let entry = Entry::new(record.incident.began.clone(), Some(record.peer.clone()), what);
+            let mut entry =
+                Entry::new(record.incident.began.clone(), Some(record.peer.clone()), what);
+            entry.resolve(&names);
             if query.overlaps(&entry) {
                 entries.push(Entry { record: query.traces.then(|| record.into()), ..entry });
             }
         })?;
         drop(store);
         entries.sort_by(|one, other| one.time.cmp(&other.time));
-        let mut entries = attribute(entries, self.is_desk);
+        let mut entries = attribute(end_black_times(entries), self.is_desk);
         entries.retain(|it| it.crane.as_deref().map_or(!self.is_desk, is_wanted));
         query.keep_its_times(&mut entries);
         let excess = entries.len().saturating_sub(MOST_ENTRIES);
         entries.drain(..excess);
-        Ok(Excerpt { now: wall_time(hawser::now()), entries, is_cut_short: excess > 0 })
+        let names = names.latest().filter(|it| is_wanted(&it.0)).collect();
+        Ok(Excerpt { now: wall_time(hawser::now()), entries, is_cut_short: excess > 0, names })
     }
 }
 
@@ -205,6 +229,31 @@ impl Query {
     }
 }
 
+/// Ends each black time that its process has not: at the stop, or after a crash at the next start.
+fn end_black_times(entries: Vec<Entry>) -> Vec<Entry> {
+    let (mut all, mut open, mut has_stopped) = (Vec::new(), None, false);
+    for entry in entries {
+        match &entry.what {
+            What::Logged(Event::Black { .. } | Event::BlackEnded { .. }) if has_stopped => continue,
+            What::Logged(Event::Black { crane, .. }) => {
+                open = entry.times().map(|it| (crane.clone(), it.0))
+            }
+            What::Logged(Event::BlackEnded { .. }) => open = None,
+            What::Logged(_) => {}
+            What::Started(_) | What::Stopped => {
+                has_stopped = matches!(entry.what, What::Stopped);
+                if let Some(((crane, began), (now, _))) = open.take().zip(entry.times()) {
+                    let gap_ms = now.duration_since(began).as_millis().try_into().unwrap_or(0);
+                    let what = What::Logged(Event::BlackEnded { crane, gap_ms });
+                    all.push(Entry::new(entry.time.clone(), None, what));
+                }
+            }
+        }
+        all.push(entry);
+    }
+    all
+}
+
 /// Gives each entry its crane. That of a desk's connection is the one which the desk had then.
 fn attribute(entries: Vec<Entry>, is_desk: bool) -> Vec<Entry> {
     // A desk is itself at the one end of all its connections.
@@ -226,7 +275,14 @@ fn attribute(entries: Vec<Entry>, is_desk: bool) -> Vec<Entry> {
                     None => cranes.remove(&desk_key(desk)),
                 };
                 let (desk, cause) = (desk.clone(), *cause);
-                let event = Event::Desk { desk, crane: None, mode: None, operator: None, cause };
+                let event = Event::Desk {
+                    desk,
+                    crane: None,
+                    crane_id: None,
+                    mode: None,
+                    operator: None,
+                    cause,
+                };
                 left = former.filter(|it| Some(it) != crane.as_ref()).zip(Some(event));
                 entry.crane = crane.clone();
             }
@@ -292,5 +348,31 @@ mod tests {
         let what = |index: usize| serde_json::to_value(&read(None)[index].what).unwrap();
         assert_eq!(what(2)["logged"]["crane"], Value::Null);
         assert_eq!(what(4), json!({"started": "1970-01-01T00:00:06Z"}));
+    }
+
+    #[test]
+    fn a_black_time_ends_once_with_its_process() {
+        let at = |second| format!("1970-01-01T00:00:{second:02}Z");
+        let black =
+            json!({"logged": {"event": "black", "crane": "a", "cause": "down", "began": at(1)}});
+        let ended = json!({"logged": {"event": "black_ended", "crane": "a", "gap_ms": 3_000}});
+        let (started, stopped) = (json!({"started": null}), json!("stopped"));
+        for end in [vec![&started], vec![&stopped], vec![&stopped, &ended, &started]] {
+            let directory = tempfile::tempdir().unwrap();
+            let store = Store::in_state_directory(directory.path());
+            for (what, second) in [&started, &black].into_iter().chain(end).zip(1..) {
+                let entry = json!({"time": at(second), "what": what});
+                store.add_entry(&serde_json::from_value(entry).unwrap()).unwrap();
+            }
+            let history = History::new(store, true);
+            for from in [None, Some(50)] {
+                let entries = history.read(&Query { from, ..Query::default() }).unwrap().entries;
+                let gaps = entries.iter().filter_map(|it| match it.what {
+                    What::Logged(Event::BlackEnded { gap_ms, .. }) => Some(gap_ms),
+                    _ => None,
+                });
+                assert_eq!(Vec::from_iter(gaps), [2_000]);
+            }
+        }
     }
 }

@@ -6,11 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use hawser::config::{PeerSettings, Switched};
+use hawser_proto::{Role, Time};
+
 use super::lasting::{GapId, Lasting};
+use super::names::Naming;
 use super::store::Store;
 use super::{Entry, Record, What};
 use crate::errln;
-use crate::log::Logger;
+use crate::log::{Event, Logger, wall_time};
 use crate::monitor::lineage_in_force;
 
 /// The most records that wait: two for each crane of the largest centre, and as many again, which short gaps may take.
@@ -46,6 +50,7 @@ enum Task {
     /// It has no record if there was no room for that.
     Over(GapId, Option<Box<Record>>),
     Entry(Box<Entry>),
+    Names(Vec<Naming>),
     Stop(mpsc::Sender<()>),
 }
 
@@ -59,12 +64,37 @@ impl Keeper {
     }
 
     /// Call it once the service has started, and before its first line is written.
-    pub fn keep_history(&self, logger: &Logger) {
+    pub fn keep_history(&self, logger: &Logger, is_desk: bool) {
         let queue = self.queue.clone();
         queue.add_entry(self.start.clone());
         logger.show_lines_to(move |line| {
+            // Only so does a desk hear of its cranes' names.
+            if let Event::Desk { crane: Some(name), crane_id: Some(id), .. } = &line.event
+                && is_desk
+            {
+                queue.add_names(vec![Naming {
+                    time: line.time.clone(),
+                    name: name.clone(),
+                    id: *id,
+                }]);
+            }
             Entry::of_line(line).into_iter().for_each(|it| queue.add_entry(it))
         });
+    }
+
+    /// Call it when a start or a reload that `began` then has put these peers in force.
+    pub fn note_names(&self, began: Time, peers: &[PeerSettings]) {
+        let is_crane = |it: &&PeerSettings| {
+            it.config.role == Role::Initiator
+                && it.switched().is_none_or(|it| it == Switched::Crane)
+        };
+        let time = wall_time(began);
+        let naming = |it: &PeerSettings| Naming {
+            time: time.clone(),
+            name: it.name.clone(),
+            id: it.config.id.0,
+        };
+        self.queue.add_names(peers.iter().filter(is_crane).map(naming).collect());
     }
 
     pub fn note_stop(&self) {
@@ -95,6 +125,13 @@ impl Queue {
         }
     }
 
+    fn add_names(&self, names: Vec<Naming>) {
+        if lineage_in_force().is_some() && self.counts.waiting.load(Relaxed) < 2 * WAITING {
+            self.counts.waiting.fetch_add(1, Relaxed);
+            self.tasks.send(Task::Names(names)).ok();
+        }
+    }
+
     pub fn add(&self, id: GapId, record: Record, is_over: bool, grows: bool) {
         let waiting = self.counts.waiting.load(Relaxed);
         let has_room = waiting < if record.is_long() { WAITING } else { WAITING / 2 };
@@ -120,6 +157,7 @@ fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
         }
     };
     check(store.recover());
+    let mut names = store.names().unwrap_or_default();
     let (mut lasting, mut noted) = (None::<Lasting>, Instant::now());
     loop {
         let task = match lasting {
@@ -127,7 +165,11 @@ fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
             None => tasks.recv().ok(),
         };
         counts.waiting.fetch_sub(
-            matches!(task, Some(Task::Lasting(..) | Task::Over(..) | Task::Entry(_))).into(),
+            matches!(
+                task,
+                Some(Task::Lasting(..) | Task::Over(..) | Task::Entry(_) | Task::Names(_))
+            )
+            .into(),
             Relaxed,
         );
         match task {
@@ -140,6 +182,13 @@ fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
                 lasting.take_if(|it| it.is_empty());
             }
             Some(Task::Entry(entry)) => check(store.add_entry(&entry)),
+            Some(Task::Names(all)) => {
+                for naming in all {
+                    if !names.is_in_force(&naming) {
+                        check(store.add_naming(&naming).map(|()| names.add(naming)));
+                    }
+                }
+            }
             Some(Task::Stop(_done)) => return,
             None => {}
         }

@@ -4,6 +4,7 @@
 mod history;
 mod keeper;
 mod lasting;
+mod names;
 mod page;
 mod store;
 

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use hawser::config::EndpointSettings;
 
 use super::lasting::{self, GapId, Lasting};
+use super::names::{Names, Naming};
 use super::{Entry, Record};
 
 /// A file is full at this size.
@@ -24,6 +25,9 @@ const SPARE_BYTES: u64 = 64 << 20;
 /// For short gaps and for long ones: the full file, and the one that is being written.
 const FILES: [[&str; 2]; 2] =
     [["short.old.jsonl", "short.jsonl"], ["long.old.jsonl", "long.jsonl"]];
+
+/// The same for the cranes' names.
+const NAMES: [&str; 2] = ["names.old.jsonl", "names.jsonl"];
 
 /// A file of entries has this share of that size, which holds some 12,000.
 const ENTRIES_SHARE: u64 = 8;
@@ -50,8 +54,10 @@ impl Store {
         let usual = settings.state_directory.as_ref();
         let mut named = settings.peers.iter().filter_map(|it| it.state_directory.as_ref());
         let has_systemds = std::env::var_os("STATE_DIRECTORY").is_some_and(|it| !it.is_empty());
+        let file = settings.peers.iter().find_map(|it| it.file.as_ref());
+        let hash = file.map(|it| blake3::hash(it.as_os_str().as_encoded_bytes()));
         named.find(|&it| !has_systemds && Some(it) != usual).or(usual).map(|it| Self {
-            process: settings.metrics.map(|it| format!("-{it}")).unwrap_or_default(),
+            process: hash.map(|it| format!("-{}", &it.to_hex()[..16])).unwrap_or_default(),
             ..Self::in_state_directory(it)
         })
     }
@@ -104,6 +110,21 @@ impl Store {
         append(self.entry_files(entry.is_frequent()), self.file_bytes / ENTRIES_SHARE, &line)
     }
 
+    pub(super) fn add_naming(&self, naming: &Naming) -> io::Result<()> {
+        let (_lock, line) = (self.lock()?, format!("\n{}\n", serde_json::to_string(naming)?));
+        append(NAMES.map(|it| self.directory.join(it)), self.file_bytes / ENTRIES_SHARE, &line)
+    }
+
+    pub(super) fn names(&self) -> io::Result<Names> {
+        let mut names = Names::default();
+        for file in NAMES {
+            for_each_line(&self.directory.join(file), |line| {
+                serde_json::from_slice(line).into_iter().for_each(|it| names.add(it))
+            })?;
+        }
+        Ok(names)
+    }
+
     fn append(&self, record: Record) -> io::Result<()> {
         let files = FILES[usize::from(record.is_long())].map(|name| self.directory.join(name));
         append(files, self.file_bytes, &line(record)?)
@@ -123,10 +144,12 @@ impl Store {
         Ok(entries)
     }
 
-    /// All that it has of one peer, in no order.
+    /// All that it has of the peer that has this name now, in no order.
     pub fn of_peer(&self, peer: &str) -> io::Result<Vec<Record>> {
-        let mut records = Vec::new();
-        self.for_each_record(|it| it == peer, |it| records.push(it))?;
+        let (mut records, names) = (Vec::new(), self.names()?);
+        let peer = names.now(peer);
+        self.for_each_record(|it| names.has_meant(it, |it| it == peer), |it| records.push(it))?;
+        records.retain(|it| names.then(&it.peer, &it.incident.began) == peer);
         Ok(records)
     }
 

@@ -156,6 +156,9 @@ pub struct PeerStatus {
     /// Whether this is a console that is not in control, and that the peer answers. This is no fault.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub standing_by: bool,
+    /// Whether the crane has said that it obeys no console until one takes it, as after its boot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waits_for_take: bool,
     /// Whether neither end has messages to send, so that only keep-alives flow. This is no fault.
     pub idle: bool,
     /// How far the bound on a received message's age may be above its true age.

@@ -32,10 +32,14 @@ pub struct Summary {
 pub struct CraneSummary {
     /// What the host calls it.
     pub name: String,
+    /// Its number.
+    pub id: u32,
     /// This host controls it, and hears it.
     pub connected: bool,
     /// See [`PeerStatus::standing_by`].
     pub standing_by: bool,
+    /// See [`PeerStatus::waits_for_take`].
+    pub waits_for_take: bool,
     /// See [`PeerStatus::controller`].
     pub controller: Option<String>,
     /// The desk that its own record has in control.
@@ -80,8 +84,10 @@ impl Summary {
             board.map(|it| (it.desks(), it.controllers(), it.own_crane())).unwrap_or_default();
         let crane = |peer: &PeerStatus| CraneSummary {
             name: peer.name.clone(),
+            id: peer.id,
             connected: peer.is_connected(),
             standing_by: peer.standing_by,
+            waits_for_take: peer.waits_for_take,
             controller: peer.controller.clone(),
             driver: drivers.get(&peer.name).map(|it| it.name.clone()),
             idle: peer.idle,

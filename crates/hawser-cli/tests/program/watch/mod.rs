@@ -3,6 +3,7 @@
 mod commands;
 mod desks;
 mod metrics;
+mod names;
 mod prometheus;
 
 use hawser_daemon::monitor::{self, EndpointStatus, Target};

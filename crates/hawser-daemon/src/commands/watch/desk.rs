@@ -8,7 +8,7 @@ use std::{io, thread};
 use anyhow::{Context, anyhow, bail, ensure};
 use hawser::config::text::check_name;
 
-use super::port::{self, Port};
+use super::port::{self, Machine, Port};
 use super::remote::Remote;
 use crate::monitor::{Assign, Cranes, Target};
 use crate::switchboard::{DeskState, Mode};
@@ -62,6 +62,14 @@ enum Action {
     Release,
 }
 
+/// The crane that a command is about.
+struct Wanted<'a> {
+    /// Unless its number was given.
+    name: Option<&'a str>,
+    /// With `--fleet`.
+    id: Option<u32>,
+}
+
 /// What one host has said.
 struct Host {
     target: Target,
@@ -73,7 +81,6 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.port = args.options.open(&args.remote)?;
     if let Some(port) = &args.port {
         args.desk = args.desk.map(|it| port.desk(&it)).transpose()?.map(|it| it.name.clone());
-        args.crane = args.crane.map(|it| port.crane(&it)).transpose()?.map(|it| it.name.clone());
     }
     for name in args.desk.iter().chain(&args.crane) {
         check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
@@ -90,23 +97,35 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 
 impl Args {
     fn assign(&self, desk: &str, crane: &str, mode: Mode) -> anyhow::Result<()> {
-        let ask = |Host { target, cranes, .. }: Host| {
+        let listed = self.port.as_ref().map(|it| it.crane(crane)).transpose()?;
+        let wanted = Wanted {
+            name: Some(crane).filter(|_| listed.is_none_or(|it| it.is_named(crane))),
+            id: listed.and_then(Machine::number),
+        };
+        let ask = |host: Host| {
+            let (name, Host { target, cranes, .. }) = (wanted.name_at(&host)?, &host);
+            if wanted.name.is_some_and(|it| it != name) {
+                let remedy = "give its number, or bring the host and --fleet up to date";
+                return Some(Err(anyhow!("{target} calls that crane `{name}`; {remedy}")));
+            }
             let assign = Assign {
-                crane: crane.into(),
+                crane: name.into(),
+                crane_id: wanted.id,
                 mode,
                 if_free: self.if_free,
                 listed_at: None,
                 operator: self.operator.clone(),
             };
-            target.assign(desk, &cranes, assign).with_context(|| target.to_string()).transpose()
+            target.assign(desk, cranes, assign).with_context(|| target.to_string()).transpose()
         };
         // A host lists only the cranes that it is a console of. One that calls the host may be at any other.
         let (mut errors, mut others) = (Vec::new(), Vec::new());
-        let state = self.hosts(&mut errors)?.find_map(|host| {
-            if host.cranes.controlled.iter().any(|it| it == crane) {
+        let state = self.hosts(Some(&wanted), &mut errors)?.find_map(|host| {
+            if wanted.is_controlled_by(&host) {
                 return ask(host);
             }
-            others.extend(host.cranes.names.iter().all(|it| it.0 != crane).then_some(host));
+            let is_listed = host.cranes.names.iter().any(|it| wanted.name_at(&host) == Some(&it.0));
+            others.extend((!is_listed).then_some(host));
             None
         });
         let state = state.or_else(|| others.into_iter().find_map(ask));
@@ -117,7 +136,7 @@ impl Args {
     /// Any host that hears the desk can release it. If none does, only the host of its crane can, so all are commanded.
     fn release(&self, desk: &str) -> anyhow::Result<()> {
         let (mut errors, mut unheard, mut released) = (Vec::new(), Vec::new(), None);
-        let hosts = self.hosts(&mut errors)?;
+        let hosts = self.hosts(None, &mut errors)?;
         let outcomes = thread::scope(|scope| {
             let commands = Vec::from_iter(hosts.map(|host| {
                 scope.spawn(move || {
@@ -152,7 +171,7 @@ impl Args {
 
     fn list(&self) -> anyhow::Result<()> {
         let mut errors = Vec::new();
-        let mut desks = Vec::from_iter(self.hosts(&mut errors)?.flat_map(|it| it.desks));
+        let mut desks = Vec::from_iter(self.hosts(None, &mut errors)?.flat_map(|it| it.desks));
         desks.sort_by_key(|it| {
             (it.name.clone(), it.crane.is_none(), it.unconfirmed, it.waiting, !it.connected)
         });
@@ -169,7 +188,11 @@ impl Args {
     }
 
     /// Those that have the desk, in the order of their answers, so that a host that is paused holds up no other.
-    fn hosts(&self, errors: &mut Vec<String>) -> anyhow::Result<impl Iterator<Item = Host>> {
+    fn hosts(
+        &self,
+        crane: Option<&Wanted>,
+        errors: &mut Vec<String>,
+    ) -> anyhow::Result<impl Iterator<Item = Host>> {
         let mut targets =
             self.port.as_ref().map_or_else(|| self.remote.targets(), Port::hosts_to_command)?;
         if targets.is_empty() {
@@ -185,8 +208,7 @@ impl Args {
             });
         }
         drop(answer);
-        let first =
-            self.crane.as_ref().map(|crane| first_answers(&answers, crane)).unwrap_or_default();
+        let first = crane.map(|crane| first_answers(&answers, crane)).unwrap_or_default();
         Ok(first.into_iter().chain(answers).filter_map(|(host, target)| match host {
             // That process has ended.
             Err(error)
@@ -199,11 +221,22 @@ impl Args {
     }
 }
 
+impl Wanted<'_> {
+    /// Only a host knows what it calls a number: the targets may be older than its file, or newer.
+    fn name_at<'a>(&'a self, host: &'a Host) -> Option<&'a str> {
+        self.id.map_or(self.name, |id| host.cranes.by_id.get(&id).map(String::as_str))
+    }
+
+    fn is_controlled_by(&self, host: &Host) -> bool {
+        self.name_at(host).is_some_and(|name| host.cranes.controlled.iter().any(|it| it == name))
+    }
+}
+
 type Answer = (io::Result<Option<Host>>, Target);
 
 /// The answers until just after a host has said that it has the crane. If several say so, it waits until one is left.
-fn first_answers(answers: &mpsc::Receiver<Answer>, crane: &String) -> Vec<Answer> {
-    let has_it = |host: &Host| host.cranes.controlled.contains(crane);
+fn first_answers(answers: &mpsc::Receiver<Answer>, crane: &Wanted) -> Vec<Answer> {
+    let has_it = |host: &Host| crane.is_controlled_by(host);
     let (mut first, mut claimed_at) = (Vec::new(), None::<Instant>);
     while let Ok(answer) = answers
         .recv_timeout(claimed_at.map_or(Duration::MAX, |at| at + OTHERS_WAIT - Instant::now()))
@@ -219,7 +252,8 @@ fn first_answers(answers: &mpsc::Receiver<Answer>, crane: &String) -> Vec<Answer
         }
         thread::sleep(SETTLES_WITHIN / 20);
         for Host { target, cranes, .. } in &mut hosts {
-            cranes.controlled = target.cranes().unwrap_or_default().controlled;
+            let fresh = target.cranes().unwrap_or_default();
+            (cranes.controlled, cranes.by_id) = (fresh.controlled, fresh.by_id);
         }
     }
 }

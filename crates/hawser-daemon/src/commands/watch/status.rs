@@ -78,9 +78,17 @@ fn show_port(
     most: usize,
     crane: Option<&str>,
 ) -> anyhow::Result<ExitCode> {
-    let crane = crane.map(|it| port.crane(it)).transpose()?;
+    let listed = crane.map(|it| port.crane(it)).transpose()?;
     let mut view = port.view()?;
-    crane.into_iter().for_each(|it| view.keep_only(&it.name));
+    if let Some((asked, listed)) = crane.zip(listed) {
+        view.keep_only(listed);
+        if let Some(row) = view.rows.iter().find(|it| listed.is_named(asked) && it.crane != asked) {
+            let name = row.crane.escape_debug();
+            bail!(
+                "its host calls that crane `{name}`; give its number, or bring the host and --fleet up to date"
+            );
+        }
+    }
     match json {
         true => view
             .rows

@@ -24,6 +24,8 @@ pub struct Desks {
 #[serde(deny_unknown_fields)]
 pub struct Assign {
     pub crane: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub crane_id: Option<u32>,
     pub mode: Mode,
     #[serde(default)]
     pub if_free: bool,
@@ -62,7 +64,7 @@ pub(super) async fn assign(
     Named(name): Named,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let Assign { crane, mode, if_free, listed_at, operator } = parse(&body)?;
+    let Assign { crane, crane_id, mode, if_free, listed_at, operator } = parse(&body)?;
     check(&crane)?;
     let action = match (mode, if_free) {
         (Mode::Watch, _) => Action::Watch,
@@ -81,7 +83,7 @@ pub(super) async fn assign(
         let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
         board.assign(
             &desk.name,
-            Wish { crane, mode, operator, may_end_drive },
+            Wish { crane, crane_id, mode, operator, may_end_drive },
             [if_free, hears_crane],
             times,
             may_displace,

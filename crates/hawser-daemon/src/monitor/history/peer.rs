@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use hawser::Direction;
 use hawser::stats::{PeerSnapshot, Rank, StreamSnapshot};
-use hawser_proto::Time;
+use hawser_proto::{Obstacle, Time};
 
 use super::departed::Departed;
 use super::path::PathHistory;
@@ -86,6 +86,10 @@ impl PeerHistory {
             link_up: connection.link_up,
             controller: peer.controller.clone(),
             standing_by: connection.standing_by,
+            waits_for_take: connection
+                .paths
+                .iter()
+                .any(|it| it.obstacle == Some(Obstacle::ControllerUnknown)),
             idle: connection.idle,
             clock_uncertainty_ms: connection.clock_uncertainty.map(millis),
             seconds: peer.seconds,

@@ -34,7 +34,7 @@ impl Port {
             (times.start.as_second() - CLOSE.as_secs(), times.end.as_second() + CLOSE.as_secs());
         let traces = crane.is_some() && times.end < Timestamp::MAX;
         let own = format!("/history?from={from}&until={until}&traces={traces}");
-        let others = crane.map_or(own.clone(), |it| format!("{own}&crane={}", it.name));
+        let others = crane.map_or(own.clone(), |it| format!("{own}&crane={}", it.lasting_name()));
         let pages = self.hosts.iter().chain(&self.desks).map(|it| (it, &*others));
         let asked = Timestamp::now();
         let answers = self.ask(crane.map(|it| (it, &*own)).into_iter().chain(pages))?;
@@ -66,9 +66,10 @@ impl Port {
             }));
         }
         said.sort_by(|one, other| one.entry.time.cmp(&other.entry.time));
-        let hosts = Hosts::new(&self.hosts, &said);
+        let unheard = answers.iter().filter(|it| it.1.is_err()).map(|it| &*it.0.name);
+        let hosts = Hosts::new(&self.hosts, &said, unheard.collect());
         let mut happenings = match crane {
-            Some(crane) => timeline::of_crane(&crane.name, &said, &hosts),
+            Some(crane) => timeline::of_crane(crane, &said, &hosts),
             None => timeline::of_port(&self.cranes, &said, &hosts),
         };
         happenings.retain(|it| {
@@ -87,8 +88,25 @@ impl Port {
         doubts.extend(
             cut_short.map(|it| format!("{} has left out its oldest lines; give --at", it.0.name)),
         );
+        let of_hosts = &answers[usize::from(crane.is_some())..][..self.hosts.len()];
+        doubts.extend(name_doubt(crane.map_or(&self.cranes, std::slice::from_ref), of_hosts));
         Timeline { happenings, longest: longest.cloned(), doubts }
     }
+}
+
+/// Names a crane that a host and the targets call differently.
+fn name_doubt(cranes: &[Machine], hosts: &[Answer<Excerpt>]) -> Option<String> {
+    hosts.iter().find_map(|(host, answer)| {
+        let names = &answer.as_ref().ok()?.names;
+        cranes.iter().find_map(|crane| {
+            let (number, listed) = (crane.lasting_name(), &crane.name);
+            let own = names.get(number).filter(|it| *it != listed)?.escape_debug();
+            Some(format!(
+                "{} has last called {number} `{own}`, and --fleet calls it `{listed}`",
+                host.name
+            ))
+        })
+    })
 }
 
 /// Names the machine whose clock is furthest from all the times at which it can have answered.

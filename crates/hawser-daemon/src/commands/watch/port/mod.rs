@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 pub use self::rows::{Level, View};
 pub use self::timeline::{Happening, Length};
 use super::remote::Remote;
-use crate::fleet::{TARGETS, TargetGroup};
+use crate::fleet::{TARGETS, TargetGroup, machine_name};
 use crate::monitor::Target;
 
 /// The most machines that are asked at once.
@@ -92,6 +92,23 @@ impl Options {
             });
         }
         Ok(Some(port))
+    }
+}
+
+impl Machine {
+    /// That of its file, such as `crane-0007`. Its `name` may pass to another crane, and this cannot.
+    fn lasting_name(&self) -> &str {
+        machine_name(&self.file)
+    }
+
+    /// A crane's is the id of its connection.
+    pub fn number(&self) -> Option<u32> {
+        self.lasting_name().rsplit_once('-')?.1.parse().ok()
+    }
+
+    /// Whether this is a name that the inventory has given it, and not its number.
+    pub fn is_named(&self, name: &str) -> bool {
+        name == self.name && name != self.lasting_name()
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Hosts<'a> {
     names: HashMap<&'a str, &'a str>,
     /// The starts, stops and drains of each, oldest first.
     lives: HashMap<&'a str, Vec<Said<'a>>>,
+    /// Those that have not answered.
+    silent: BTreeSet<&'a str>,
 }
 
 pub struct Move<'a> {
@@ -38,8 +40,12 @@ pub fn of_crane<'a>(said: &[Said<'a>], hosts: &Hosts<'a>) -> Vec<Move<'a>> {
     for &it in said {
         let Some(Event::Controller { console }) = it.event() else { continue };
         let to = console.as_deref().map(|it| hosts.name(it));
-        // Any other host only passes on what it has heard, and may be late.
-        if it.role == Role::Host && to.is_some_and(|to| to != it.machine.name) {
+        // Any other host only passes on what it has heard, and may be late. But one that has had the crane knows that it has
+        // lost it, and nobody else tells of the hosts that do not answer.
+        let is_only_word = to.is_some_and(|to| hosts.silent.contains(to))
+            && controller
+                .is_some_and(|from| from == it.machine.name || hosts.silent.contains(from));
+        if it.role == Role::Host && to.is_some_and(|to| to != it.machine.name) && !is_only_word {
             controller = controller.or(to);
             continue;
         }
@@ -65,19 +71,19 @@ impl Move<'_> {
             return format!("takes the crane from {from}, by a command");
         }
         let of_crane = gap_ms.filter(|&it| it >= SILENCE_MS).map(|_| "had fallen silent");
-        let why = hosts.why_left(from, self.said.began).or(of_crane);
+        let why = hosts.why_left(from, self.to, self.said.began).or(of_crane);
         format!("takes over from {from}, which {}", why.unwrap_or("does not say why"))
     }
 }
 
 impl<'a> Hosts<'a> {
-    pub fn new(machines: &'a [Machine], said: &[Said<'a>]) -> Self {
+    pub fn new(machines: &'a [Machine], said: &[Said<'a>], silent: BTreeSet<&'a str>) -> Self {
         let names = machines.iter().filter_map(|it| Some((it.console.as_deref()?, &*it.name)));
         let mut lives = HashMap::<_, Vec<_>>::new();
         for it in said.iter().filter(|it| is_of_host(it)) {
             lives.entry(&*it.machine.name).or_default().push(*it);
         }
-        Self { names: names.collect(), lives }
+        Self { names: names.collect(), lives, silent }
     }
 
     pub fn name(&self, console: &'a str) -> &'a str {
@@ -93,7 +99,7 @@ impl<'a> Hosts<'a> {
         moves.iter().map(|it| it.to).chain(with_news).collect()
     }
 
-    fn why_left(&self, host: &str, at: Timestamp) -> Option<&'static str> {
+    fn why_left(&self, host: &str, to: &str, at: Timestamp) -> Option<&'static str> {
         let life = self.lives.get(host).map_or(&[][..], Vec::as_slice);
         // Its last sign of life was before the move, and its next start was not long before that.
         let has_crashed = life.iter().any(|it| {
@@ -110,6 +116,8 @@ impl<'a> Hosts<'a> {
             Some(it) if is_drain(it) => Some("was drained"),
             Some(it) if matches!(it.entry.what, What::Stopped) => Some("was stopped"),
             _ if has_crashed => Some("had crashed"),
+            // Only the new host knows of a command.
+            _ if self.silent.contains(to) => None,
             _ => last.map(|_| "had stalled or lost touch"),
         }
     }

@@ -53,7 +53,10 @@ pub enum Flow {
 
 #[derive(Serialize)]
 pub struct Row {
+    /// What its host calls it.
     pub crane: String,
+    #[serde(skip)]
+    id: Option<u32>,
     pub state: Level,
     /// The host that has it and hears it.
     pub host: Option<String>,
@@ -105,10 +108,11 @@ struct Seat<'a> {
 
 impl View {
     pub fn new(cranes: &[Machine], hosts: &[Answer<Summary>], desks: &[Answer<Summary>]) -> Self {
-        let mut evidence = gather(hosts, desks);
+        let mut evidence = gather(cranes, hosts, desks);
         let silent_hosts = Vec::from_iter(hosts.iter().filter(|it| it.1.is_err()).map(|it| it.0));
         let row = |it: &Machine| {
-            Row::new(&it.name, evidence.remove(&*it.name).unwrap_or_default(), &silent_hosts)
+            let own = it.number().and_then(|id| evidence.remove(&id));
+            Row::new(it, own.unwrap_or_default(), &silent_hosts)
         };
         let mut rows = Vec::from_iter(cranes.iter().map(row));
         rows.sort_by(|one, other| {
@@ -132,8 +136,8 @@ impl View {
     }
 
     /// Leaves only what concerns this crane.
-    pub fn keep_only(&mut self, crane: &str) {
-        self.rows.retain(|it| it.crane == crane);
+    pub fn keep_only(&mut self, crane: &Machine) {
+        self.rows.retain(|it| it.id == crane.number());
         self.causes = group(&self.rows, &[]);
     }
 
@@ -142,34 +146,38 @@ impl View {
     }
 }
 
-/// By the crane's name.
+/// By the crane's number, since a name may be passing from one to another.
 fn gather<'a>(
+    cranes: &[Machine],
     hosts: &'a [Answer<Summary>],
     desks: &'a [Answer<Summary>],
-) -> HashMap<&'a str, Evidence<'a>> {
+) -> HashMap<u32, Evidence<'a>> {
     let answered =
         |all: &'a [Answer<Summary>]| all.iter().filter_map(|it| Some((it.0, it.1.as_ref().ok()?)));
     let (mut all, mut known) = (HashMap::<_, Evidence>::new(), HashMap::new());
     for (desk, Summary { own, .. }) in answered(desks) {
-        known.insert(&*desk.name, own.as_ref().map(|it| &*it.0.crane));
+        known.insert(&*desk.name, own.as_ref().map(|it| it.0.id));
         if let Some(own) = own {
-            all.entry(&*own.0.crane).or_default().desks.entry(&desk.name).or_default().own =
-                Some(own);
+            all.entry(own.0.id).or_default().desks.entry(&desk.name).or_default().own = Some(own);
         }
     }
-    let may_have = |desk: &str, crane: &str| known.get(desk).is_none_or(|it| *it == Some(crane));
+    let may_have = |desk: &str, crane: u32| known.get(desk).is_none_or(|it| *it == Some(crane));
+    let listed =
+        HashMap::<_, _>::from_iter(cranes.iter().filter_map(|it| Some((&it.name, it.number()?))));
     for (host, summary) in answered(hosts) {
         for crane in &summary.cranes {
-            let evidence = all.entry(&crane.name).or_default();
+            let evidence = all.entry(crane.id).or_default();
             evidence.hosts.push((host, crane));
             if let Some(desk) =
-                crane.driver.as_deref().filter(|it| crane.connected && may_have(it, &crane.name))
+                crane.driver.as_deref().filter(|it| crane.connected && may_have(it, crane.id))
             {
                 evidence.desks.entry(desk).or_default().drives = true;
             }
         }
+        let own = HashMap::<_, _>::from_iter(summary.cranes.iter().map(|it| (&it.name, it.id)));
         for desk in &summary.desks {
-            let Some(crane) = desk.crane.as_deref().filter(|it| may_have(&desk.name, it)) else {
+            let crane = desk.crane.as_ref().and_then(|it| own.get(it).or(listed.get(it)).copied());
+            let Some(crane) = crane.filter(|&it| may_have(&desk.name, it)) else {
                 continue;
             };
             let seat = all.entry(crane).or_default().desks.entry(&desk.name).or_default();
@@ -204,9 +212,15 @@ fn group(rows: &[Row], of_machines: &[Finding]) -> Vec<Cause> {
 }
 
 impl Row {
-    fn new(crane: &str, Evidence { hosts, desks }: Evidence, silent_hosts: &[&Machine]) -> Self {
+    fn new(
+        crane: &Machine,
+        Evidence { hosts, desks }: Evidence,
+        silent_hosts: &[&Machine],
+    ) -> Self {
+        let controller = hosts.iter().find(|it| it.1.connected);
         let mut row = Self {
-            crane: crane.into(),
+            crane: controller.or(hosts.first()).map_or(&crane.name, |it| &it.1.name).clone(),
+            id: crane.number(),
             state: Level::Ok,
             host: None,
             desk: None,
@@ -217,7 +231,6 @@ impl Row {
             miss_ratio: 0.0,
             causes: Vec::new(),
         };
-        let controller = hosts.iter().find(|it| it.1.connected);
         let outage =
             controller.is_none().then(|| why_no_host(&hosts, silent_hosts, !desks.is_empty()));
         // A desk knows all that its picture has lost, but of its commands only what a host has not passed on.
@@ -370,7 +383,8 @@ fn why_no_host(
     silent_hosts: &[&Machine],
     has_desks: bool,
 ) -> Finding {
-    let heard = hosts.iter().find(|it| it.1.standing_by).map(|it| &it.1.controller);
+    let waits = hosts.iter().any(|it| it.1.waits_for_take).then_some(&None);
+    let heard = waits.or(hosts.iter().find(|it| it.1.standing_by).map(|it| &it.1.controller));
     match heard {
         None if hosts.is_empty() && silent_hosts.is_empty() => {
             Finding::new(Level::Fault, "no host lists it")

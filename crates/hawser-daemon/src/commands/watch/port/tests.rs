@@ -9,7 +9,8 @@ type Said = (&'static str, Value);
 
 fn machine(name: &str) -> Machine {
     let (console, Ok(target)) = (Some(format!("c.{name}")), "a:1".parse());
-    Machine { name: name.into(), file: String::new(), console, target, takes_commands: false }
+    let file = format!("cranes/{name}.toml");
+    Machine { name: name.into(), file, console, target, takes_commands: false }
 }
 
 /// A port with so many cranes, and the hosts and desks that have said this.
@@ -45,11 +46,11 @@ fn troubles(faults: &[&str]) -> Value {
 }
 
 fn crane(number: usize, health: Value) -> Value {
-    json!({"name": format!("crane-{number:04}"), "connected": true, "health": health})
+    json!({"name": format!("crane-{number:04}"), "id": number, "connected": true, "health": health})
 }
 
 fn standby(controller: Option<&str>) -> Value {
-    json!({"cranes": [{"name": "crane-0001", "standing_by": true, "controller": controller}]})
+    json!({"cranes": [{"name": "crane-0001", "id": 1, "standing_by": true, "controller": controller}]})
 }
 
 fn listed(desk: usize, crane: usize, operator: &str) -> Value {
@@ -65,9 +66,9 @@ fn host(faults: &[&str]) -> Value {
 }
 
 fn desk(crane: usize, mode: &str, black: Option<&str>, faults: &[&str]) -> Value {
-    let crane = format!("crane-{crane:04}");
-    let own =
-        json!({"crane": crane, "mode": mode, "black": black, "sends": true, "is_idle": false});
+    let own = json!({
+        "crane": format!("crane-{crane:04}"), "id": crane, "mode": mode, "black": black, "sends": true, "is_idle": false,
+    });
     json!({"own": [own, troubles(faults)]})
 }
 
@@ -132,7 +133,7 @@ fn a_row_has_the_desks_own_word_and_the_root_of_its_trouble() {
             "no host has taken it, 1 crane | crane-0001 - - down - no host has taken it 0% -",
         ),
         (
-            &[("n1", json!({"cranes": [{"name": "crane-0001"}]})), black("down")],
+            &[("n1", json!({"cranes": [{"name": "crane-0001", "id": 1}]})), black("down")],
             "crane down, 1 crane | crane-0001 desk-0001 - black down crane down 0% -",
         ),
         (
@@ -150,6 +151,24 @@ fn a_row_has_the_desks_own_word_and_the_root_of_its_trouble() {
         fault,
     ];
     assert_eq!(levels, expected);
+}
+
+#[test]
+fn a_row_goes_by_its_cranes_number_and_has_the_name_that_the_host_gives() {
+    let (mut host, mut desk) = (host(&[]), desk(1, "control", None, &[]));
+    let mut other = crane(2, troubles(&["silent"]));
+    other["name"] = "crane-0001".into();
+    host["cranes"].as_array_mut().unwrap().push(other);
+    host["cranes"][0]["name"] = "QC-1".into();
+    host["desks"][0]["crane"] = "QC-1".into();
+    desk["own"][0]["crane"] = "QC-1".into();
+    assert_eq!(shown(&[("n1", host), ("desk-0001", desk)]), "QC-1 desk-0001 ann ok ok ok 0% n1");
+}
+
+#[test]
+fn a_crane_that_waits_for_a_take_is_not_down() {
+    let host = json!({"cranes": [{"name": "crane-0001", "id": 1, "waits_for_take": true}]});
+    assert_eq!(shown(&[("n1", host)]), shown(&[("n1", standby(None))]));
 }
 
 #[test]
@@ -301,5 +320,40 @@ fn a_cut_that_hits_600_cranes_is_one_line_and_so_is_the_next() {
     assert_eq!(
         story,
         ["several fibre down x600", "several fibre up x600", "several fibre down x600"]
+    );
+}
+
+#[test]
+fn a_host_that_has_had_the_crane_before_takes_over_from_one_that_does_not_answer() {
+    let words = [(1_000, "n1"), (2_000, "n2"), (20_000, "n1"), (30_000, "n2")];
+    let standby = words.map(|(ms, host)| goes_to(ms, "crane-0001", host)).into();
+    assert_eq!(
+        story(None, [None, Some(standby), Some(vec![])]),
+        [
+            "n1 takes over from n2, which does not say why x1",
+            "n2 takes over from n1, which does not say why x1"
+        ]
+    );
+}
+
+#[test]
+fn no_machines_path_hides_anothers_of_that_name() {
+    let says =
+        |ms, peer, event| logged(ms, peer, "crane-0001", json!({"event": event, "path": "a"}));
+    let host = vec![
+        says(20_010, "desk-0001", "path_down"),
+        says(21_010, "crane-0001", "path_down"),
+        says(40_010, "desk-0001", "path_up"),
+    ];
+    let standby = vec![says(15_000, "crane-0001", "path_down")];
+    let desk = vec![says(20_000, "c.n1", "path_down"), says(40_000, "c.n1", "path_up")];
+    assert_eq!(
+        story(Some(vec![says(21_000, "centre", "path_down")]), [host, standby, desk].map(Some)),
+        [
+            "n2 a down x1",
+            "desk-0001 a down between host and desk x1",
+            "crane-0001 a down x1",
+            "desk-0001 a up between host and desk x1"
+        ]
     );
 }

@@ -56,7 +56,7 @@ pub enum Length {
 }
 
 /// The two ends of a connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Link {
     CraneHost,
     CraneDesk,
@@ -90,10 +90,34 @@ impl<'a> Said<'a> {
     }
 }
 
+impl Link {
+    /// That of the connection which an entry is about.
+    fn of(said: &Said, crane: &str) -> Self {
+        let peer = said.entry.peer.as_deref().unwrap_or_default();
+        match said.role {
+            Role::Crane | Role::Desk if peer.ends_with(".drive") => Self::CraneDesk,
+            Role::Crane => Self::CraneHost,
+            Role::Host if peer == crane => Self::CraneHost,
+            _ => Self::HostDesk,
+        }
+    }
+
+    fn ends(self) -> &'static str {
+        match self {
+            Self::CraneHost => "crane and host",
+            Self::CraneDesk => "crane and desk",
+            Self::HostDesk => "host and desk",
+        }
+    }
+}
+
 /// For one crane, oldest first. It has the starts, stops and drains of the hosts that have had that crane.
-pub fn of_crane(name: &str, said: &[Said], hosts: &Hosts) -> Vec<Happening> {
-    let (mut all, controllers) =
-        tell_crane(name, said.iter().filter(|it| !moves::is_of_host(it)).copied().collect(), hosts);
+pub fn of_crane(crane: &Machine, said: &[Said], hosts: &Hosts) -> Vec<Happening> {
+    let (mut all, controllers) = tell_crane(
+        crane,
+        said.iter().filter(|it| !moves::is_of_host(it)).copied().collect(),
+        hosts,
+    );
     let own =
         said.iter().filter(|it| moves::is_of_host(it) && controllers.contains(&*it.machine.name));
     all.extend(own.filter_map(of_process));
@@ -103,16 +127,17 @@ pub fn of_crane(name: &str, said: &[Said], hosts: &Hosts) -> Vec<Happening> {
 
 /// For all these cranes, with one line for all that one cause has hit.
 pub fn of_port(cranes: &[Machine], said: &[Said], hosts: &Hosts) -> Vec<Happening> {
-    let mut by_crane = BTreeMap::from_iter(cranes.iter().map(|it| (&*it.name, Vec::new())));
+    let mut by_crane =
+        BTreeMap::from_iter(cranes.iter().map(|it| (it.lasting_name(), (it, Vec::new()))));
     for it in said {
         it.entry
             .crane
             .as_deref()
             .and_then(|name| by_crane.get_mut(name))
             .into_iter()
-            .for_each(|all| all.push(*it));
+            .for_each(|(_, all)| all.push(*it));
     }
-    let each = by_crane.into_iter().flat_map(|(name, said)| tell_crane(name, said, hosts).0);
+    let each = by_crane.into_values().flat_map(|(crane, said)| tell_crane(crane, said, hosts).0);
     let mut each = Vec::from_iter(each.filter(|it| !it.is_routine));
     each.sort_by_key(|it| it.began);
     let (mut all, mut open) = (Vec::<Happening>::new(), HashMap::<_, (usize, Timestamp)>::new());
@@ -139,10 +164,11 @@ pub fn of_port(cranes: &[Machine], said: &[Said], hosts: &Hosts) -> Vec<Happenin
 
 /// Also gives the hosts that have had the crane.
 fn tell_crane<'a>(
-    name: &str,
+    crane: &Machine,
     said: Vec<Said<'a>>,
     hosts: &Hosts<'a>,
 ) -> (Vec<Happening>, BTreeSet<&'a str>) {
+    let name = crane.lasting_name();
     let mut gaps = gaps(name, &said, hosts);
     let moves = moves::of_crane(&said, hosts);
     // A desk has a connection to each host, but only one of those is its crane's.
@@ -173,9 +199,9 @@ fn tell_crane<'a>(
             .filter(|it| it.incident.cause != Cause::Upstream || !has_source(it))
             .map(Gap::tell),
     );
-    all.extend(assignments(&said).into_iter().chain(black_times(&said)).chain(paths(&said)));
+    all.extend(assignments(&said).into_iter().chain(black_times(&said)).chain(paths(name, &said)));
     all.extend(said.iter().filter_map(of_process));
-    all.iter_mut().for_each(|it| it.cranes = [name.into()].into());
+    all.iter_mut().for_each(|it| it.cranes = [crane.name.clone()].into());
     (all, hosts.that_had(&moves, &said))
 }
 
@@ -269,19 +295,36 @@ fn black_times(said: &[Said]) -> Vec<Happening> {
     all
 }
 
-/// Both ends of a path tell of it.
-fn paths(said: &[Said]) -> Vec<Happening> {
-    let mut last = HashMap::new();
-    let change = |it: &Said<'_>| {
-        let (path, state) = match it.event()? {
-            Event::PathDown { path } => (path, "down"),
-            Event::PathUp { path } => (path, "up"),
-            _ => return None,
+/// Both ends of a path tell of it, and so may each of a crane's hosts. Other connections have paths of the same names.
+fn paths(crane: &str, said: &[Said]) -> Vec<Happening> {
+    let (mut all, mut last) = (Vec::new(), HashMap::<_, (_, &Said)>::new());
+    for it in said {
+        let (path, state) = match it.event() {
+            Some(Event::PathDown { path }) => (path, "down"),
+            Some(Event::PathUp { path }) => (path, "up"),
+            _ => continue,
         };
-        (last.insert(path.clone(), state) != Some(state))
-            .then(|| it.tell(format!("{path} {state}")))
-    };
-    said.iter().filter_map(change).collect()
+        let link = Link::of(it, crane);
+        let desk = match it.role {
+            _ if link != Link::HostDesk => None,
+            Role::Desk => Some(&it.machine.name),
+            _ => it.entry.peer.as_ref(),
+        };
+        let key = (link, desk, path);
+        let is_told = last.get(&key).is_some_and(|&(told, by)| {
+            told == state
+                && (by.machine.name == it.machine.name
+                    || it.began.duration_since(by.began) <= CLOSE)
+        });
+        if !is_told {
+            last.insert(key, (state, it));
+            all.push(it.tell(match link {
+                Link::CraneHost => format!("{path} {state}"),
+                _ => format!("{path} {state} between {}", link.ends()),
+            }));
+        }
+    }
+    all
 }
 
 /// One for both ends' incidents.
@@ -291,15 +334,14 @@ fn gaps<'a>(crane: &str, said: &[Said<'a>], hosts: &Hosts<'a>) -> Vec<Gap<'a>> {
         let (Some(Event::Incident(incident)), Some(peer)) = (said.event(), &said.entry.peer) else {
             continue;
         };
-        let (link, peer) = match (said.role, peer.ends_with(".drive")) {
-            (Role::Crane, true) => (Link::CraneDesk, ITS_DESK),
-            (Role::Desk, true) => (Link::CraneDesk, CRANE),
-            (Role::Crane, false) => (
-                Link::CraneHost,
-                incident.controller.as_deref().map_or(ITS_HOST, |it| hosts.name(it)),
-            ),
-            (Role::Host, _) if peer == crane => (Link::CraneHost, CRANE),
-            _ => (Link::HostDesk, hosts.name(peer)),
+        let link = Link::of(&said, crane);
+        let peer = match (said.role, link) {
+            (_, Link::HostDesk) => hosts.name(peer),
+            (Role::Crane, Link::CraneDesk) => ITS_DESK,
+            (Role::Crane, _) => {
+                incident.controller.as_deref().map_or(ITS_HOST, |it| hosts.name(it))
+            }
+            _ => CRANE,
         };
         let gap = Gap { said, incident, link, peer };
         match all.iter_mut().rfind(|it| it.is_other_end_of(&gap)) {
@@ -361,11 +403,7 @@ impl Gap<'_> {
             Cause::NoEpoch => "a stream was not open at both ends".into(),
             Cause::Unknown => "cause unknown".to_owned(),
         };
-        let ends = match self.link {
-            Link::CraneHost => "crane and host",
-            Link::CraneDesk => "crane and desk",
-            Link::HostDesk => "host and desk",
-        };
+        let ends = self.link.ends();
         Happening {
             length: Length::Millis(incident.gap_ms),
             ..said.tell(format!("gap between {ends}: {why}"))
