@@ -128,6 +128,35 @@ fn a_budget_is_kept_through_cuts_and_fades() {
     }
 }
 
+/// Each stall changes the plan, and each new plan sends the live symbols again.
+#[test]
+fn a_budget_is_kept_while_hosts_stall_again_and_again() {
+    let pause = |what: &str, at_s: f64| {
+        format!("{{ {what}, at_s = {at_s}, for_s = 0.05, every_s = 0.2 }},")
+    };
+    let relays = |apart_s: f64| {
+        let relay = |path| format!("do = 'pause_relay', path = 'p{path}'");
+        String::from_iter((0..3).map(|path| pause(&relay(path), 0.3 + apart_s * f64::from(path))))
+    };
+    let path = |path| {
+        let hop = "{ delay_ms = 2, loss = 0.05 }";
+        format!("{{ name = 'p{path}', rate_mbit = 40, near = {hop}, far = {hop} }},")
+    };
+    let paths = String::from_iter((0..3).map(path));
+    for faults in [pause("do = 'pause_receiver'", 0.3), relays(0.0), relays(0.07)] {
+        for (seed, budget) in [(1, 1.5), (2, 2.3), (3, 2.8)] {
+            let text = format!(
+                "about = ''\nseed = {seed}\nseconds = 20\ndeadline_ms = 60\nexpect = {{}}
+                streams = [{{ count = 1, traffic = 'steady', pps = 500, bytes = 900 }}]
+                paths = [{paths}]\nfaults = [{faults}]\ntransport = {{ budget = {budget} }}"
+            );
+            let report = hawser_sim::run(&text.parse().unwrap()).report;
+            assert_eq!(report.breaches, 0, "{report}");
+            assert!(report.wire_ratio < 1.03 * budget, "{budget}, {faults}\n{report}");
+        }
+    }
+}
+
 #[test]
 fn kinder_paths_are_sent_less() {
     let mut scenario = shipped("frontier/fibre-cut");

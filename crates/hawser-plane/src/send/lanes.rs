@@ -205,13 +205,36 @@ impl Lanes {
         room: (Room, TimeDelta),
         symbols: &mut Symbols,
     ) -> bool {
-        let is_due = self.lanes[index].pop(now, &self.window.labels, room, symbols);
+        let mut is_due = self.lanes[index].pop(now, &self.window.labels, room, symbols);
+        if is_due && self.budget.is_spent() {
+            is_due = self.skip_redundancy(now, index, room, symbols);
+        }
         if let Some(number) = source_of(symbols) {
             self.window.labels[number].carriers |= 1 << index;
         }
         // They come into the cache while this packet is encoded and tagged.
         self.lanes[index].upcoming().for_each(|it| prefetch(self.window.encoder().symbol(it)));
         is_due
+    }
+
+    /// Drops a lane's packets, from that of `symbols` on, until one has a source that would not be sent otherwise.
+    #[cold]
+    fn skip_redundancy(
+        &mut self,
+        now: Time,
+        index: usize,
+        room: (Room, TimeDelta),
+        symbols: &mut Symbols,
+    ) -> bool {
+        loop {
+            let is_needed = source_of(symbols).is_some_and(|number| {
+                let waits = |lane: &Lane| lane.sources_before(number + 1).any(|it| it == number);
+                self.window.labels[number].carriers == 0 && !self.lanes.iter().any(waits)
+            });
+            if is_needed || !self.lanes[index].pop(now, &self.window.labels, room, symbols) {
+                return is_needed;
+            }
+        }
     }
 
     /// Notes what it points to, as far as the next frame needs that.
