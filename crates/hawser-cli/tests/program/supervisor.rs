@@ -61,9 +61,15 @@ impl Supervisor {
     }
 
     fn next(&self, timeout: Duration) -> Option<String> {
-        let mut bytes = [0; 1_024];
+        let (mut bytes, since) = ([0; 1_024], std::time::Instant::now());
         self.socket.set_read_timeout(Some(timeout)).unwrap();
-        let len = self.socket.recv(&mut bytes).ok()?;
+        let len = match self.socket.recv(&mut bytes) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {
+                return self
+                    .next(timeout.saturating_sub(since.elapsed()).max(Duration::from_micros(1)));
+            }
+            read => read.ok()?,
+        };
         Some(String::from_utf8(bytes[..len].to_vec()).unwrap())
     }
 
