@@ -212,11 +212,12 @@ pub fn drop_unresolved(machines: impl Iterator<Item = Ipv4Addr>) -> io::Result<(
             && let Some(address) = address.parse().ok().filter(|it| hops.contains(it))
         {
             let mut link = Link::named(device)?;
-            // `ndmsg`: the family, the index, and a state that does not matter.
+            // `ndmsg`: the family, the index and the state. A failed entry stays, so that a slow answer still counts.
             let family = [libc::AF_INET as u8, 0, 0, 0];
-            let mut request = Body([family, link.index.to_ne_bytes(), [0; 4]].concat());
+            let [low, high] = libc::NUD_FAILED.to_ne_bytes();
+            let mut request = Body([family, link.index.to_ne_bytes(), [low, high, 0, 0]].concat());
             request.push_address(libc::NDA_DST, address);
-            link.change(libc::RTM_DELNEIGH, 0, &request)?;
+            link.change(libc::RTM_NEWNEIGH, libc::NLM_F_REPLACE, &request)?;
         }
     }
     Ok(())

@@ -301,6 +301,22 @@ fn what_the_cranes_kernel_holds_for_a_plc_that_answers_no_arp_is_dropped_at_a_re
     }
 }
 
+/// A release waits only one deadline for a crane that is cut off.
+#[test]
+fn what_the_cranes_kernel_holds_is_dropped_at_its_deadline_with_no_word_from_the_desk() {
+    let Some(()) = may_make_devices() else { return };
+    let (terminal, plcs) = (Terminal::start(), Plc::of_each_crane());
+    terminal.control(0, 0);
+    on(CRANES[0], "sysctl -w net.ipv4.neigh.cabinet.mcast_solicit=1000");
+    run("ip -n plc-1 link set cabinet arp off; ip -n crane-0001 neighbour flush dev cabinet");
+    udp_to(0, 502).send(b"hoist").unwrap();
+    eventually("it is dropped", || {
+        on(CRANES[0], "ip neighbour show dev cabinet").contains("FAILED")
+    });
+    run("ip -n plc-1 link set cabinet arp on");
+    plcs[0].serve(0, 502);
+}
+
 /// The kernel drops their first tries, since the device's queue is full.
 #[test]
 fn a_request_and_a_call_that_the_desk_has_never_seen_are_not_repeated_to_its_next_crane() {

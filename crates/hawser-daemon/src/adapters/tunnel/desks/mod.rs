@@ -53,6 +53,8 @@ pub(crate) struct DeskTunnelAdapter {
     address: Ipv4Addr,
     /// When the device's queue was last seen empty.
     empty_at: Time,
+    /// The first deadline of the packets that the kernel may be holding.
+    held_until: Option<Time>,
     logger: Logger,
     /// There is none until it has a stream.
     gate: Option<Gate>,
@@ -99,6 +101,7 @@ impl DeskTunnel {
             queue: self.queue.clone(),
             address: self.place.1,
             empty_at: Time::default(),
+            held_until: None,
             logger: logger.clone(),
             gate: None,
             sender: None,
@@ -220,6 +223,7 @@ impl DeskTunnelAdapter {
         if passed.is_ok() && !self.give(&packet) {
             self.ledger(key).lose(message.seq);
         } else {
+            self.held_until = self.held_until.into_iter().chain([message.valid_until]).min();
             self.ledger(key).hand_over(message, now());
         }
         let reset = passed.err().and_then(|it| self.refuse(it, payload));
@@ -245,6 +249,7 @@ impl DeskTunnelAdapter {
     }
 
     /// A crane's kernel holds packets for some seconds while a PLC or its router answers no ARP, and they must not outlast their desk.
+    /// A crane that is cut off hears of no release, so they must not outlast their deadline either.
     fn drop_held(&self) {
         if let Some(gate) = self.gate.as_ref().filter(|it| it.side() == Side::Crane)
             && let Err(error) = hawser_io::drop_unresolved(gate.settings.machines())
@@ -329,7 +334,10 @@ impl Adapter for DeskTunnelAdapter {
         self.ledgers.remove(&key);
     }
 
-    fn poll(&mut self, _: Time, waiting: &mut Vec<StreamKey>) {
+    fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
+        if self.held_until.take_if(|it| *it <= now).is_some() {
+            self.drop_held();
+        }
         waiting.extend(self.sender.filter(|_| !self.resets.is_empty()));
     }
 
