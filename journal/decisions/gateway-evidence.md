@@ -1,48 +1,45 @@
-# A gateway confirms a message only on evidence that the socket has got it
+# Only a reader says `received`
 
-**The problem.** A gateway asked `sock_diag` for the application's socket and its room, sent, and confirmed. Three things lie between a send and that socket, and each lost messages that counted as `received`:
+**The problem.** Three things lie between a gateway's send and the application's socket, and each lost messages that counted as `received`:
 [another core](../bugs/fixed/FD3-steered-loopback-overflows-silently.md), [a NAT rule](../bugs/fixed/FD4-published-port-counts-as-received.md), and the input firewall.
 Linux counts no arrivals for a socket, and a service has no right to read the rules.
+
+## What was tried
 
 | option | outcome |
 | --- | --- |
 | look at the socket after each send, and confirm if it has grown | not built. It doubles the questions, and a quick reader, or RPS, leaves nothing to see |
 | a probe that follows the message | not built. What passes the same rules reaches the application |
-| count what is on its way against the room | not built. Nothing tells a datagram on its way from one that was read, so a quick reader would lose bursts on hosts with no RPS |
-| call all of it `passed_on` | true, but it names nothing, and ends `received` for every gateway |
-| **judge each 50 ms of messages together** | chosen: `adapters/evidence.rs` |
+| count what is on its way against the room | not built. Nothing tells a datagram on its way from one that was read |
+| infer each 50 ms of messages from a trace, the host's count of dropped input, and the socket's drops | built, mended three times, and deleted |
+| **call all of it `passed_on`** | chosen. We had first rejected it, since it names nothing and ends `received` for every gateway |
 
-A round of messages is held until three things are known.
+The inference read `InReceives` less `InDelivers` once in 50 ms (73 µs on 32 cores), and around single sends while that grew. On a quiet host it named all 400 messages that a firewall dropped, with an alarm.
+But a flood at the firewall made 399 of 1,000 sound messages `late` (FD8). A test of chance mended that, a stalled thread defeated the test (FL2), and one stray packet ended `received` for an epoch (FD9).
+The next outside tests found ten more cases:
 
-1. **Its way.** Once a second, and for a new socket, a send gets a receipt that has the packet's headers after NAT. If it has left loopback or has another destination, the socket that was seen is not the reader.
-2. **The host has dropped nothing.** `InReceives` less `InDelivers` grows by each packet that a firewall drops. Each thread reads that once in 50 ms, for all its gateways.
-   If it has grown, the drop may be any program's. Then sends are examined: one that is seen in the socket clears the rounds before it. Up to 200 a second for each thread have the count read just around them, and three or more such that vanish [name the rounds](#other-packets-drops).
-   To name a round whenever the host had dropped as many was rejected: a port scan would then make sound commands `late`.
-3. **The socket has dropped nothing,** 10 ms after the last send. The next send's question usually serves for that. This replaces the second question after each send to a crowded socket.
-
-**What it costs.** No system call for a message. A busy stream has one `getsockopt` in 50 ms, and two `setsockopt` and a receipt each second. A reading of the host's count took 73 µs on 32 cores. That is 0.15% of a thread, and up to 3% while the host keeps dropping. The whole was not timed.
-The sender hears of a message up to 60 ms later. A socket that overflows by another program's datagrams has about 100 ms of the stream named `late`.
-
-**On real processes,** at 200 messages a second, alike on four cores, on one, and with RPS:
-
-| the firewall drops | of 400 messages |
+| on the host | it said |
 | --- | --- |
-| the gateway's port | all were named, with the alarm |
-| 500 other packets a second | none was named. After 36 to 91 they counted as `passed_on`, since one such drop fell within a bracket |
+| a rule on length or rate (XL1), other cores' traffic (XL15), fragments on a bridge (XF6), 120 gateways on a thread (XF16) | `received` for 240 of 240, up to 60 of 60, 250 of 250, and about 480 of 740 dropped messages |
+| no trace (XL5, XF12), a rewrite or `tproxy` on input (XL5, XF7), a second address (XF5) | `received` for all |
+| a container's restart (XL4), a reader whose own sends are dropped (XF15) | `lost` for 18, and `late` for up to 476 of 750, that were read |
 
-To ask for two such coincidences would keep `received` longer there, but would also count more of a rule's random drops as received.
+Our wrong guess was that the cases were few enough to list. Each counter is shared with other traffic, and each trace speaks of another datagram.
 
-**What stays** is in [the manual](../../docs/gateways.md#an-application-on-the-same-host). Only a counter of the socket's own, or the application's word, would make it exact.
+## The rule
 
-## Other packets' drops
+- **`received`** needs the reader's own word. Rings and the library have that. Gateways, two-way entries and tunnels do not, so their epochs are `Unseen` from the start.
+- **`lost`** means that the message did not leave in time, or that an error is about it and no other (`adapters/unheard.rs`).
+- **All else is `passed_on`.** If a socket's own count shows a drop, the messages of that time are named `late` (`adapters/overflows.rs`), so that the dropped one has a number. Most of them were read, so the sender does not count them as lost.
 
-That table had a reader on another core, whose datagrams are seen in its socket. One on the gateway's core runs before the send returns. Then only the brackets speak, and a flood at the firewall fell into three of them in a row: [FD8](../bugs/fixed/FD8-other-drops-make-a-sound-stream-late.md).
+The check for room and [the receipts for ARP](gateway-receipts.md) stay, since they prevent harm. So does one trace a second on loopback, which only turns those receipts on if a NAT rule leads to another host.
+Receipts for every send on loopback would need no trace, but would cost a second system call for each.
 
-| option | outcome |
-| --- | --- |
-| a fixed, larger number of samples | not built. Some rate of drops fills any number, and a slow stream would never get its alarm |
-| an empty bracket beside each, as a control | not built. It costs a third reading, and packets on other cores would silence the alarm on any busy host |
-| **ask how likely the samples are by chance** | chosen: `adapters/doubt.rs`. The count's growth and the brackets' lengths give that, with no further reading |
+## What it costs
 
-A way counts as blocked at a chance under one in ten million. That takes three samples at ten messages a second, and about five at 200.
-**The cost:** while the host drops more than about 5,000 packets a second, its own included, a blocked way cannot be told from an open one. Its messages then count as `passed_on`, with no number and no alarm.
+- A sound stream at a gateway counts as `passed_on`. The status, the incidents, the alerts and the service level never told that from `received`. A query of `hawser_sent_outcomes_total` must add the two.
+- What the host's firewall drops silently has no number in the log, and raises no alarm. A framed reader still sees the gap. We did not keep the counters for the alarm alone, since XF15 showed it false too.
+- A `reject` rule, or a closed port behind a container's proxy, raises `no_listener` and names nothing.
+- Each Tally of a gateway's stream has an Unseen frame of a few bytes before it.
+
+No thread reads `/proc` for this any more. That was not timed.

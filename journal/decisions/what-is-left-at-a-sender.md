@@ -58,7 +58,7 @@ A batch has 1.7 runs, since each short datagram ends one, and each run had a que
 Now the later runs use the first one's answer, less the room that the earlier ones may have taken. With 24 cranes the questions fell from 13,100 a second to 7,850. The gateway still asks again:
 
 - if the answer is over 100 µs old, or the rest of the batch is not sure to fit;
-- after a failure or a frame of an event, and while sends are [being examined](gateway-evidence.md);
+- after a failure or a frame of an event;
 - if the stream names a controller, since a new socket must hear that name first.
 
 The cost is that a socket which is replaced within those 100 µs can get the rest of the batch unasked. Before, that time was a few microseconds, or as long as the thread waited for its core.

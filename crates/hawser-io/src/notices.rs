@@ -4,7 +4,7 @@
 //! datagram for seconds. A *receipt* is the `SOF_TIMESTAMPING_TX_SCHED` stamp, which comes when the datagram is past
 //! that wait. It needs no privilege, and no help from the driver.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
@@ -16,11 +16,32 @@ use crate::sys::{RawAddress, set_option};
 pub enum Notice {
     /// The datagram with this number has gone to its interface. See [`Socket::restart_receipts`].
     Receipt(u32),
-    /// The same while receipts are [traced](Receipts::Traced). If that interface is loopback, it has the datagram's
-    /// destination after NAT.
-    Traced(u32, Option<SocketAddr>),
+    /// The same while receipts are [traced](Receipts::Traced). It says whether that interface is loopback.
+    Traced(u32, bool),
     /// Some datagram for this address did not arrive.
-    Error(IcmpError, SocketAddr),
+    Error(IcmpError, SocketAddr, Quote),
+}
+
+/// The first bytes of a datagram. An ICMP error may have any number of them, or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quote {
+    head: Head,
+    len: usize,
+}
+
+impl Quote {
+    /// As many of these bytes as a notice can have.
+    pub fn of(bytes: &[u8]) -> Self {
+        let mut head: Head = [0; _];
+        let len = bytes.len().min(head.len());
+        head[..len].copy_from_slice(&bytes[..len]);
+        Self { head, len }
+    }
+
+    /// Whether an error with this quote may be about a datagram with that start.
+    pub fn may_be_of(&self, start: &Self) -> bool {
+        start.head[..start.len].starts_with(&self.head[..self.len])
+    }
 }
 
 /// What a socket is told of each datagram that goes to its interface.
@@ -114,14 +135,17 @@ impl Socket {
         // A flood of them must not keep the caller here.
         const MOST: usize = 256;
         let entries = std::iter::from_fn(|| next_error(&self.inner)).take(MOST);
-        entries.filter_map(|(entry, to, packet)| match entry.ee_origin {
-            libc::SO_EE_ORIGIN_TIMESTAMPING => Some(match packet {
-                Some(it) => Notice::Traced(entry.ee_data, destination_on_loopback(&it)),
-                None => Notice::Receipt(entry.ee_data),
+        entries.filter_map(|(entry, to, quote)| match entry.ee_origin {
+            libc::SO_EE_ORIGIN_TIMESTAMPING => Some(match quote.len {
+                0 => Notice::Receipt(entry.ee_data),
+                // Loopback has an Ethernet header whose addresses are zero.
+                _ => Notice::Traced(entry.ee_data, quote.head.starts_with(&[0; 12])),
             }),
-            libc::SO_EE_ORIGIN_ICMP => Some(Notice::Error(icmp(entry.ee_type, entry.ee_code), to)),
+            libc::SO_EE_ORIGIN_ICMP => {
+                Some(Notice::Error(icmp(entry.ee_type, entry.ee_code), to, quote))
+            }
             libc::SO_EE_ORIGIN_ICMP6 => {
-                Some(Notice::Error(icmp6(entry.ee_type, entry.ee_code), to))
+                Some(Notice::Error(icmp6(entry.ee_type, entry.ee_code), to, quote))
             }
             // A send has returned this error already.
             _ => None,
@@ -168,28 +192,11 @@ fn icmp6(kind: u8, code: u8) -> IcmpError {
     }
 }
 
-/// The start of a packet: enough for the headers of Ethernet, IPv6, a fragment and UDP.
+/// The start of a packet. A frame's header or one of RTP tells its datagram from the others.
 type Head = [u8; 72];
 
-/// Loopback has an Ethernet header whose addresses are zero.
-fn destination_on_loopback(packet: &Head) -> Option<SocketAddr> {
-    let (ip, udp) = match packet.strip_prefix(&[0; 12])? {
-        [0x08, 0x00, ip @ ..] => {
-            (IpAddr::from(*ip[16..].first_chunk::<4>()?), ip.get(4 * usize::from(ip[0] & 0xf)..)?)
-        }
-        [0x86, 0xdd, ip @ ..] => {
-            let is_fragment = i32::from(ip[6]) == libc::IPPROTO_FRAGMENT;
-            (IpAddr::from(*ip[24..].first_chunk::<16>()?), &ip[if is_fragment { 48 } else { 40 }..])
-        }
-        _ => return None,
-    };
-    Some((ip, u16::from_be_bytes(*udp.get(2..)?.first_chunk()?)).into())
-}
-
 /// The next error, its datagram's destination, and the bytes that come with it.
-fn next_error(
-    socket: &socket2::Socket,
-) -> Option<(libc::sock_extended_err, SocketAddr, Option<Head>)> {
+fn next_error(socket: &socket2::Socket) -> Option<(libc::sock_extended_err, SocketAddr, Quote)> {
     let mut head: Head = [0; _];
     let mut piece = libc::iovec { iov_base: head.as_mut_ptr().cast(), iov_len: head.len() };
     let (mut address, mut control) = (RawAddress::ZERO, [0u64; 32]);
@@ -219,5 +226,5 @@ fn next_error(
             next = libc::CMSG_NXTHDR(&header, next);
         }
     }
-    Some((error, address.parse(), (len > 0).then_some(head)))
+    Some((error, address.parse(), Quote { head, len: head.len().min(len as usize) }))
 }

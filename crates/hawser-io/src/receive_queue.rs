@@ -34,11 +34,6 @@ impl ReceiveQueue {
         })
     }
 
-    /// Whether this is the same socket as `before`, and has more in it.
-    pub fn has_grown_since(&self, before: &Self) -> bool {
-        self.cookie == before.cookie && self.used > before.used
-    }
-
     /// The same buffer once all has been read.
     pub fn emptied(self) -> Self {
         Self { used: 0, ..self }

@@ -62,7 +62,7 @@ pub struct SendStats {
     pub paused: u64,
     /// Messages that the peer has confirmed as received in time.
     pub received: u64,
-    /// Messages that are only known to have left the peer's gateway in time.
+    /// Messages that are only known to have gone into the peer's gateway socket or tunnel in time.
     pub passed_on: u64,
     /// Messages that the peer has confirmed as lost, the shed ones included.
     pub lost: u64,

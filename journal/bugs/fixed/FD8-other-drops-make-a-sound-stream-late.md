@@ -8,6 +8,6 @@ Found by the outside check of the first fixes (a model). It came with the fix of
 
 **Cause.** Three sends during which the host's count grew were taken for proof, however quickly it grew by itself.
 
-**Fix.** They count only as far as chance cannot explain them: see [the decision](../../decisions/gateway-evidence.md#other-packets-drops).
+**Fix.** They count only as far as chance cannot explain them: see [the decision](../../decisions/gateway-evidence.md#what-was-tried). That inference has since been deleted.
 
-**Tests.** `a_flood_at_the_firewall_does_not_make_a_quick_readers_messages_late`, in which 289 of 300 were named before the fix, and those of `adapters/doubt.rs`.
+**Tests.** `a_flood_at_the_firewall_does_not_make_a_quick_readers_messages_late`, in which 289 of 300 were named before the fix.

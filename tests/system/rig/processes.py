@@ -54,14 +54,23 @@ class Rig:
         assert self.wait(kind, since, PATIENCE, **fields), (kind, fields, self.find("line")[-5:])
 
     def listen(self, port: int, node: str | None = None) -> None:
-        """An application that reads frames."""
+        """An application that reads frames. It leaves out a kind 9 that only repeats the last one before a message."""
+        named: dict[int, tuple[int, int]] = {}
+        repeats: dict[int, dict] = {}
 
         def frame(data: bytes, source: Address, at: float) -> None:
             _, kind, _, id, epoch, number, value = struct.unpack(">BBHIQQQ", data[:32])
+            if (repeat := repeats.pop(id, None)) and kind != 1:
+                self.note("controller", **repeat)
             if kind in FRAMES:
                 place = dict(node=node, stream=id, gateway=f"{port}/{id}", epoch=f"{epoch:016x}")
-                message = unseal(data[32:]) if kind == 1 else {}
-                self.note(FRAMES[kind], t=at, number=number, value=value, **place, **message)
+                fields = dict(t=at, number=number, value=value, **place, **(unseal(data[32:]) if kind == 1 else {}))
+                if kind == 9 and named.get(id) == (number, value):
+                    repeats[id] = fields
+                else:
+                    self.note(FRAMES[kind], **fields)
+                if kind == 9:
+                    named[id] = number, value
 
         self.loop.read(udp(port), frame)
 

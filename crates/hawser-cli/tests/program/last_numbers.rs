@@ -63,7 +63,7 @@ fn what_was_sent_to_a_dead_receiver_gets_its_numbers_however_the_sender_goes_on(
         let (_reader, crane) =
             (UdpSocket::bind(reader).unwrap(), fixture.start("endpoint crane.toml"));
         let mut console = Console::start(&fixture);
-        console.send(3, |it| it.messages.peer_received == 3);
+        console.send(3, |it| it.messages.passed_on == 3);
         drop(crane);
         console.send(7, |it| it.messages.sent == 10);
         let expected = Numbers { epoch: console.epoch, first: 3, count: 7 };

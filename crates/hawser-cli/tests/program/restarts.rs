@@ -94,7 +94,7 @@ fn a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed() {
     // A message to a closed port is not confirmed.
     let _application = UdpSocket::bind(quickstart.address(RECEIVER)).unwrap();
     let _source = quickstart.source(200, |_| 100);
-    eventually("some are confirmed", || messages(SENDER).peer_received > 0);
+    eventually("some are confirmed", || messages(SENDER).passed_on > 0);
     drop(relay);
     sender.wait_for(|event| *event == Event::LinkDown);
     let before = messages(SENDER).sent;

@@ -1,6 +1,7 @@
 //! The ports that the kernel hands out by itself.
 
-use std::fs;
+use std::fs::File;
+use std::io::{self, Read};
 use std::ops::RangeInclusive;
 
 /// Linux's default of `net.ipv4.ip_local_port_range`.
@@ -13,8 +14,7 @@ pub struct KernelsPorts {
 
 impl KernelsPorts {
     pub fn read() -> Self {
-        let read =
-            |name| fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
+        let read = |name| setting(name).unwrap_or_default();
         // Such as "32768 60999", "40000-40100" or "40000".
         let range = |text: &str| {
             let ends =
@@ -39,5 +39,17 @@ impl KernelsPorts {
     /// Those that are not reserved, in order.
     pub fn all(&self) -> Vec<u16> {
         self.range.clone().filter(|&port| !self.is_reserved(port)).collect()
+    }
+}
+
+/// The kernel gives a list only to the first read of its file, so that read must have room for all.
+fn setting(name: &str) -> io::Result<String> {
+    let mut bytes = vec![0; 256];
+    loop {
+        let len = File::open(format!("/proc/sys/net/ipv4/{name}"))?.read(&mut bytes)?;
+        if len < bytes.len() {
+            return Ok(String::from_utf8_lossy(&bytes[..len]).into());
+        }
+        bytes.resize(8 * len, 0);
     }
 }

@@ -2,11 +2,8 @@
 
 mod caller;
 mod check_marks;
-mod doubt;
 mod echoes;
-mod evidence;
 mod fate;
-mod host_drops;
 mod intake;
 pub(crate) mod kept;
 mod kernels_ports;
@@ -14,12 +11,14 @@ mod ledger;
 mod noted;
 mod noted_frames;
 mod outlet;
+mod overflows;
 mod reader;
 pub(crate) mod ring;
 pub(crate) mod silence;
 pub(crate) mod tunnel;
 pub(crate) mod two_way;
 pub mod udp;
+mod unheard;
 
 use std::net::SocketAddr;
 

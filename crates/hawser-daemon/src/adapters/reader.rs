@@ -10,14 +10,15 @@ use std::net::{IpAddr, SocketAddr};
 use hawser_io::{Carrier, GroupMembers, Outgoing, ReceiveQueue, Socket};
 use hawser_proto::{Time, TimeDelta};
 
-use super::outlet::is_own;
+use super::outlet::{is_own, route};
+use super::source_for;
 
 /// An address may come to this host, or leave it.
 const ADDRESSES_LAST: TimeDelta = TimeDelta::from_secs(1);
 
 thread_local! {
-    /// Whether each recent destination is this host, and until when that is believed.
-    static IS_OWN: RefCell<(HashMap<IpAddr, bool>, Time)> = RefCell::default();
+    /// For each recent destination that is this host, the source of its route. And until when that is believed.
+    static SOURCES: RefCell<(HashMap<IpAddr, Option<IpAddr>>, Time)> = RefCell::default();
     /// One for each group that a file has named, and each interface that it has had.
     static CARRIERS: RefCell<HashMap<(SocketAddr, Option<u32>), Carrier>> = RefCell::default();
     static MEMBERS: RefCell<GroupMembers> = RefCell::default();
@@ -25,22 +26,29 @@ thread_local! {
 
 #[derive(Clone, Copy)]
 pub(super) enum Reader {
-    /// A socket of this host.
+    /// A socket of this host. A firewall or a NAT rule may yet keep the datagram from it.
     Found(ReceiveQueue),
     /// Nothing listens at this loopback address.
     Absent,
     /// The address is this host's, but no socket is seen. There may be one behind a NAT rule, or bound to an interface,
-    /// or the kernel may show none at all. So it is too if such a rule leads past the socket that is seen.
+    /// or the kernel may show none at all.
     Unseen,
     /// Another host, or a group.
     Elsewhere,
 }
 
 impl Reader {
-    pub fn of(socket: &Socket, datagram: Outgoing<'_>) -> Self {
+    pub fn of(socket: &Socket, mut datagram: Outgoing<'_>) -> Self {
         let ip = datagram.to.ip().to_canonical();
-        if !ip.is_loopback() && (ip.is_multicast() || !was_own(datagram.to)) {
-            return Self::Elsewhere;
+        if !ip.is_loopback() {
+            let Some(source) = (!ip.is_multicast()).then(|| own_source(datagram.to)).flatten()
+            else {
+                return Self::Elsewhere;
+            };
+            // The source chooses among sockets that share a port. For a host's second address, it is the first.
+            if socket.local_addr().ip().is_unspecified() {
+                datagram.from.get_or_insert(source);
+            }
         }
         match socket.receive_queue_for(datagram) {
             Ok(Some(queue)) => Self::Found(queue),
@@ -88,13 +96,15 @@ pub(super) fn members_of(group: IpAddr) -> Option<u32> {
     MEMBERS.with_borrow_mut(|it| it.count(group))
 }
 
-fn was_own(address: SocketAddr) -> bool {
-    IS_OWN.with_borrow_mut(|(known, until)| {
+/// The address that the kernel sends from, if the destination is this host.
+fn own_source(address: SocketAddr) -> Option<IpAddr> {
+    SOURCES.with_borrow_mut(|(known, until)| {
         let now = hawser::now();
         if now >= *until {
             known.clear();
             *until = now + ADDRESSES_LAST;
         }
-        *known.entry(address.ip()).or_insert_with(|| is_own(address))
+        let source = || route(source_for(address), address).unwrap_or(address.ip());
+        *known.entry(address.ip()).or_insert_with(|| is_own(address).then(source))
     })
 }

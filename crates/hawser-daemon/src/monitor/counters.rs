@@ -102,9 +102,9 @@ counters! {
     over_burst as "over_burst_messages_total" { Sender: stats.over_burst }
     /// Messages that the sender did not accept, and so did not number.
     refused as "refused_messages_total" { Sender: failures.refused }
-    /// Messages that the receiver has handed over in time, on its own host.
+    /// Messages that the receiver has taken in time, from a ring or the library.
     peer_received as "sent_outcomes_total" ["outcome" = "received"] { Sender: stats.received }
-    /// Messages that left the receiver's gateway in time, for a socket that it cannot see, as on another host.
+    /// Messages that left the receiver in time through a gateway or a tunnel, whose reader confirms nothing.
     passed_on as "sent_outcomes_total" ["outcome" = "passed_on"] { Sender: stats.passed_on }
     /// Messages that the receiver has confirmed as lost.
     peer_lost as "sent_outcomes_total" ["outcome" = "lost"] { Sender: stats.lost }

@@ -116,7 +116,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             number,
             counted: crate::Counted::Elsewhere(crate::Count { run: 9, before: 300 }),
         },
-        StreamFrame::Unseen { number, count: 300 },
+        StreamFrame::Unseen { number },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,

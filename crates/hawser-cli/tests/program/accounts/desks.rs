@@ -152,8 +152,9 @@ impl Run {
     /// By how many numbers the source is ahead of the host, once it has settled all that was written.
     fn not_passed_on(&self) -> Result<i64, String> {
         let [source, host] = [SOURCE, HOST].map(|it| self.counts(it));
-        let is_settled =
-            |it: &Messages| it.peer_received + it.peer_lost + it.unconfirmed == it.sent;
+        let is_settled = |it: &Messages| {
+            it.peer_received + it.passed_on + it.peer_lost + it.unconfirmed == it.sent
+        };
         let has_all = source.sent + source.refused == self.written as u64;
         (has_all && is_settled(&source) && is_settled(&host))
             .then(|| source.sent as i64 - host.sent as i64)
@@ -249,7 +250,7 @@ impl Run {
         records.counted = [far_end.lost + far_end.undelivered + far_end.unreachable, far_end.late];
         crane::read_log(&self.ends[FAR_END].1, records);
         records.judge()?;
-        records.judge_totals([host.peer_received, host.peer_lost, host.unconfirmed])
+        records.judge_totals([Adapter::Framed.handed_over(&host), host.peer_lost, host.unconfirmed])
     }
 }
 

@@ -21,7 +21,7 @@ pub struct OfEpoch {
     pub told: Reports,
     /// A program that links the library has none.
     pub log: Option<Reports>,
-    /// What the sender counts as received, lost and unconfirmed.
+    /// What the sender counts as received or passed on, as lost and as unconfirmed.
     pub at_sender: [u64; 3],
     pub taken: Vec<u64>,
 }

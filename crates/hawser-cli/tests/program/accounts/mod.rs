@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use hawser::{Endpoint, Epoch, Event, Sender};
-use hawser_daemon::monitor::{self, EndpointStatus, Target};
+use hawser_daemon::monitor::{self, EndpointStatus, Messages, Target};
 use hawser_testkit::{TIMEOUT, eventually};
 
 use self::crane::Crane;
@@ -70,6 +70,16 @@ impl Adapter {
     fn write_crane(self, fixture: &Fixture, deadline_ms: u64, delivery: &str) {
         let keys = format!("deadline = '{deadline_ms}ms'\ndelivery = '{delivery}'");
         crane::write_file(fixture, self, &keys);
+    }
+
+    /// What a sender counts as handed over. Only a reader that says what it has read may make that `received`.
+    fn handed_over(self, counts: &Messages) -> u64 {
+        let [own, other] = match self {
+            Self::Ring | Self::Linked => [counts.peer_received, counts.passed_on],
+            _ => [counts.passed_on, counts.peer_received],
+        };
+        assert_eq!(other, 0, "{self:?}: {counts:?}");
+        own
     }
 
     /// What to send, so that the reader gets `index`.
@@ -163,7 +173,7 @@ impl<'a> Run<'a> {
         let mut outcomes = [0; 3];
         eventually("the sender settles each message", || {
             let counts = status(self.console.pid()).messages;
-            outcomes = [counts.peer_received, counts.peer_lost, counts.unconfirmed];
+            outcomes = [self.adapter.handed_over(&counts), counts.peer_lost, counts.unconfirmed];
             outcomes.iter().sum::<u64>() == counts.sent
                 && counts.sent + counts.refused == self.reader.sent.len() as u64
         });

@@ -1,9 +1,11 @@
 //! Gateways on a real kernel, most of them with applications on another host.
 
 mod control;
+mod controllers;
 mod errors;
 mod groups;
 mod late_errors;
+mod outcomes;
 mod own_host;
 mod receipts;
 mod replies;
@@ -97,6 +99,17 @@ impl Ends {
         let mut message = number.to_be_bytes().to_vec();
         message.resize(len, 0);
         self.client.send_to(&message, self.front).unwrap();
+    }
+
+    /// Waits until so many have an outcome, and gives how many count as received, as passed on and as lost.
+    fn outcomes_of(&self, sent: u64) -> [u64; 3] {
+        let mut outcomes = [0; 3];
+        hawser_testkit::eventually("each has an outcome", || {
+            let counts = crate::accounts::status(self.console.pid()).messages;
+            outcomes = [counts.peer_received, counts.passed_on, counts.peer_lost];
+            outcomes.iter().sum::<u64>() == sent
+        });
+        outcomes
     }
 
     fn events_at_crane(&self) -> Vec<Event> {

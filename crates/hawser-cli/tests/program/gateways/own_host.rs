@@ -8,7 +8,6 @@ use std::time::Duration;
 use hawser_testkit::eventually;
 
 use super::{Ends, FRAMED, ONE_WAY, TWO_WAY, network, socket_at_plc, switch_plc_on};
-use crate::accounts::status;
 use crate::background::Background;
 use crate::namespace::{is_permitted, run, shell};
 
@@ -16,16 +15,6 @@ const DROP_OTHERS: &str =
     "nft 'table inet t { chain c { type filter hook input priority 0; udp dport 9 drop; }; }'";
 
 impl Ends {
-    /// Waits until so many have an outcome, and gives those that count as received.
-    fn received_of(&self, sent: u64) -> u64 {
-        let counts = || status(self.console.pid()).messages;
-        eventually("each has an outcome", || {
-            let counts = counts();
-            counts.peer_received + counts.passed_on + counts.peer_lost == sent
-        });
-        counts().peer_received
-    }
-
     fn send_slowly(&self, numbers: std::ops::Range<u64>) {
         for number in numbers {
             self.send(number, 8);
@@ -51,20 +40,20 @@ fn what_finds_a_socket_full_after_its_send_has_returned_is_named() {
         reader.set_nonblocking(true).unwrap();
         let ends = Ends::towards(kind, "127.0.0.1:502", "20s");
         (0..COUNT).for_each(|number| ends.send(number, 8));
-        let received = ends.received_of(COUNT);
+        let [received, _, lost] = ends.outcomes_of(COUNT);
         let (mut missing, mut bytes) = (BTreeSet::from_iter(0..COUNT), [0; 100]);
         while let Ok(len) = reader.recv(&mut bytes) {
             if len != 32 {
                 missing.remove(&u64::from_be_bytes(*bytes[..len].last_chunk().unwrap()));
             }
         }
-        assert!(received + missing.len() as u64 <= COUNT, "{received}, {missing:?}, {kind:?}");
+        assert!(received == 0 && lost <= missing.len() as u64, "{lost}, {missing:?}, {kind:?}");
         eventually("the others are named", || ends.has_named(&missing));
     }
 }
 
 #[test]
-fn what_a_firewall_drops_before_a_socket_of_this_host_is_named_with_an_alarm() {
+fn what_a_firewall_drops_before_a_socket_of_this_host_is_only_passed_on() {
     const TABLE: &str = "nft 'table inet t { chain c { type filter hook input priority 0; }; }'";
     let Some(()) = network().filter(|()| is_permitted(shell(TABLE))) else { return };
     let cases = [(ONE_WAY, "127.0.0.1:502"), (FRAMED, "[::1]:502"), (TWO_WAY, "10.9.0.1:502")];
@@ -72,19 +61,11 @@ fn what_a_firewall_drops_before_a_socket_of_this_host_is_named_with_an_alarm() {
         let _reader = UdpSocket::bind(address).unwrap();
         let ends = Ends::towards(kind, address, "5s");
         ends.send_slowly(0..20);
-        assert_eq!(ends.received_of(20), 20);
+        assert_eq!(ends.outcomes_of(20), [0, 20, 0], "{address}");
         run("nft add rule inet t c udp dport 502 drop");
-        let mut sent = 20;
-        eventually("the alarm is logged", || {
-            ends.send_slowly(sent..sent + 10);
-            sent += 10;
-            ends.fixture.read("log").contains("firewall")
-        });
-        assert_eq!(ends.received_of(sent), 20, "{address}");
-        eventually("they are named", || ends.has_named(&BTreeSet::from_iter(20..sent)));
+        ends.send_slowly(20..40);
+        assert_eq!(ends.outcomes_of(40), [0, 40, 0], "{address}");
         run("nft flush chain inet t c");
-        ends.send_slowly(sent..sent + 20);
-        assert_eq!(ends.received_of(sent + 20), 40, "{address}");
     }
 }
 
@@ -95,35 +76,8 @@ fn a_firewall_that_drops_other_datagrams_costs_a_stream_nothing() {
     let reader = crate::direct::Reader::new();
     let ends = Ends::towards(FRAMED, &reader.address.to_string(), "5s");
     ends.send_slowly(0..100);
-    ends.received_of(100);
-    assert_eq!(status(ends.console.pid()).messages.peer_lost, 0);
+    assert_eq!(ends.outcomes_of(100), [0, 100, 0]);
     assert!(!ends.fixture.read("log").contains("firewall"));
-}
-
-#[test]
-fn the_last_messages_count_as_received_while_the_socket_has_them_although_others_are_dropped() {
-    let Some(()) = network().filter(|()| is_permitted(shell(DROP_OTHERS))) else { return };
-    let _noise = crate::direct::keep_sending("127.0.0.1:9".parse().unwrap());
-    let _reader = UdpSocket::bind("127.0.0.1:502").unwrap();
-    let ends = Ends::towards(ONE_WAY, "127.0.0.1:502", "5s");
-    for burst in 0..3 {
-        ends.send_slowly(3 * burst..3 * burst + 3);
-        assert_eq!(ends.received_of(3 * burst + 3), 3 * burst + 3);
-    }
-}
-
-#[test]
-fn a_message_in_doubt_does_not_keep_the_later_ones_from_counting_as_received() {
-    let Some(()) = network().filter(|()| is_permitted(shell(DROP_OTHERS))) else { return };
-    let noise = crate::direct::keep_sending("127.0.0.1:9".parse().unwrap());
-    let reader = UdpSocket::bind("127.0.0.1:502").unwrap();
-    let ends = Ends::towards(ONE_WAY, "127.0.0.1:502", "5s");
-    ends.send(0, 8);
-    reader.recv(&mut [0; 8]).unwrap();
-    let before = ends.received_of(1);
-    drop(noise);
-    ends.send_slowly(1..21);
-    assert_eq!(ends.received_of(21), before + 20);
 }
 
 /// The reader takes each datagram before the gateway can see it, and the host drops something during most sends.
@@ -137,8 +91,8 @@ fn a_flood_at_the_firewall_does_not_make_a_quick_readers_messages_late() {
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
     let _flood = Background::repeat(move || _ = stranger.send_to(b"scan", "127.0.0.1:9"));
     ends.send_slowly(0..300);
-    ends.received_of(300);
-    assert_eq!(status(ends.console.pid()).messages.peer_lost, 0);
+    assert_eq!(ends.outcomes_of(300), [0, 300, 0]);
+    assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
     assert!(!ends.fixture.read("log").contains("firewall"));
 }
 
@@ -155,7 +109,7 @@ fn what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received
     for (kind, address) in cases {
         let ends = Ends::towards(kind, address, "300ms");
         ends.send_slowly(0..20);
-        assert_eq!(ends.received_of(20), 0, "{address}");
+        assert_eq!(ends.outcomes_of(20), [0, 0, 20], "{address}");
         eventually("they are named", || ends.has_named(&BTreeSet::from_iter(0..20)));
     }
     switch_plc_on();
@@ -165,7 +119,7 @@ fn what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received
         let ends = Ends::towards(kind, address, "5s");
         ends.send_slowly(0..20);
         (0..20).for_each(|_| _ = container.recv(&mut [0; 8]).unwrap());
-        assert_eq!(ends.received_of(20), 0, "{address}");
+        assert_eq!(ends.outcomes_of(20), [0, 20, 0], "{address}");
         assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
     }
 }

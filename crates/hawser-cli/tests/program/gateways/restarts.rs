@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 use std::net::UdpSocket;
 
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_daemon::log::Event;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use rustix::process::Signal;
 
-use super::{CHECKED, Ends, FRAMED, ONE_WAY, network};
+use super::outcomes::{PUBLISHED, network_with_rules};
+use super::{CHECKED, Ends, FRAMED, ONE_WAY, network, socket_at_plc};
 use crate::accounts::status;
+use crate::namespace::run;
 
 fn application() -> (UdpSocket, String) {
     let socket = UdpSocket::bind(reserve_address()).unwrap();
@@ -40,10 +43,7 @@ fn the_frames_that_wait_for_a_stalled_reader_outlast_crashes_and_stops() {
         socket2::SockRef::from(&reader).set_recv_buffer_size(8_000).unwrap();
         let ends = Ends::towards(kind, &address, "5s");
         (0..COUNT).for_each(|number| ends.send(number, 100));
-        eventually("each has an outcome", || {
-            let counts = status(ends.console.pid()).messages;
-            counts.peer_received + counts.peer_lost == COUNT
-        });
+        ends.outcomes_of(COUNT);
         let _ends = ends.restart_crane(signal).restart_crane(signal);
         let (mut bytes, mut numbers) = ([0; 200], Vec::new());
         while numbers.len() < COUNT as usize {
@@ -64,7 +64,7 @@ fn a_reader_of_checked_frames_hears_of_the_numbers_beyond_an_epochs_end() {
     let ends = Ends::towards(CHECKED, &address, "5s");
     let counts = |ends: &Ends| status(ends.console.pid()).messages;
     (0..3).for_each(|number| ends.send(number, 8));
-    eventually("they are received", || counts(&ends).peer_received == 3);
+    eventually("they are confirmed", || counts(&ends).passed_on == 3);
     ends.crane.signal(Signal::STOP);
     (3..10).for_each(|number| ends.send(number, 8));
     eventually("they are sent", || counts(&ends).sent == 10);
@@ -133,5 +133,50 @@ fn a_gateway_sends_from_the_same_port_after_a_reload_a_crash_and_a_boot() {
         drop(squatter);
         ends = ends.restart_crane(Signal::KILL);
         assert_eq!(source(&ends), other);
+    }
+}
+
+#[test]
+fn a_gateway_sends_from_no_port_of_a_long_list_of_reserved_ones() {
+    let Some(()) = network() else { return };
+    let others = String::from_iter((0..200).map(|it| format!("{},", 1_000 + 2 * it)));
+    run(&format!("echo {others}32768-60800 >/proc/sys/net/ipv4/ip_local_reserved_ports"));
+    let reader = UdpSocket::bind("127.0.0.1:502").unwrap();
+    reader.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let ends = Ends::towards(ONE_WAY, "127.0.0.1:502", "30s");
+    ends.send(0, 8);
+    let source = reader.recv_from(&mut []).unwrap().1;
+    assert!(source.port() > 60_800, "{source}");
+}
+
+#[test]
+fn a_reader_behind_a_published_port_gets_the_frames_for_what_a_crash_has_left_unchecked() {
+    let Some(()) = network_with_rules() else { return };
+    let (_proxy, reader) = (UdpSocket::bind(PUBLISHED).unwrap(), socket_at_plc("10.9.0.2:502"));
+    let (mut ends, mut bytes) = (Ends::towards(FRAMED, PUBLISHED, "30s"), [0; 100]);
+    let mut next = |kind| loop {
+        reader.recv(&mut bytes).expect("a frame comes");
+        if bytes[1] == kind {
+            break [16, 24].map(|at| u64::from_be_bytes(*bytes[at..].first_chunk().unwrap()));
+        }
+    };
+    // The check may have been quicker than the kill.
+    let mut unchecked = loop {
+        (0..5).for_each(|number| ends.send(number, 8));
+        while next(1)[0] < 4 {}
+        ends = ends.restart_crane(Signal::KILL);
+        let numbers =
+            BTreeSet::from_iter(ends.events_at_crane().into_iter().flat_map(|it| match it {
+                Event::LateEarlier { among, .. } => among.first..among.first + among.count,
+                _ => 0..0,
+            }));
+        if !numbers.is_empty() {
+            break numbers;
+        }
+        ends.console.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    };
+    while !unchecked.is_empty() {
+        let [first, count] = next(3);
+        unchecked.retain(|it| !(first..first + count).contains(it));
     }
 }

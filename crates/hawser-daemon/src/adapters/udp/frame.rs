@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | 0 | version, 1 |
 //! | 1 | kind |
-//! | 2..4 | zero, but for a target rate its largest burst in kB |
+//! | 2..4 | for a message, its console's number plus 1, or zero; for a target rate, its largest burst in kB; otherwise zero |
 //! | 4..8 | the stream's `frame_id` |
 //! | 8..16 | epoch |
 //! | 16..24 | number |
@@ -76,6 +76,8 @@ pub enum Body<'a> {
         seq: Seq,
         /// Until this time on the host's monotonic clock, it is provably within its deadline.
         valid_until: Time,
+        /// The console that has sent it, at a crane that names its [controller](Self::Controller).
+        console: Option<Console>,
         /// Its bytes.
         payload: &'a [u8],
     },
@@ -152,9 +154,15 @@ impl<'a> Frame<'a> {
                 (TARGET_RATE, rate.0, u64::from(*survives_a_cut) << 32 | u64::from(*missed_ppm))
             }
         };
-        let burst = if let Body::TargetRate(it) = self.body { it.largest_burst } else { 0 };
+        let extra = match self.body {
+            Body::Message { console, .. } => console.map_or(0, |it| u16::from(it.number()) + 1),
+            Body::TargetRate(it) => {
+                u16::try_from(it.largest_burst / BURST_UNIT).unwrap_or(u16::MAX)
+            }
+            _ => 0,
+        };
         out.extend([VERSION, kind]);
-        out.extend(u16::try_from(burst / BURST_UNIT).unwrap_or(u16::MAX).to_be_bytes());
+        out.extend(extra.to_be_bytes());
         out.extend(self.id.to_be_bytes());
         for word in [self.epoch.0, number, value] {
             out.extend(word.to_be_bytes());
@@ -178,8 +186,13 @@ impl<'a> Frame<'a> {
         let [epoch, number, value] = [epoch, number, value].map(u64::from_be_bytes);
         let seq = Seq(number);
         let range = || number.checked_add(value).map(|end| seq..Seq(end)).ok_or(BadFrame::Overflow);
+        let extra = u64::from(u16::from_be_bytes([high, low]));
+        let console = |it: u64| it.try_into().ok().and_then(Console::new).ok_or(BadFrame::Overflow);
         let body = match kind {
-            MESSAGE => Body::Message { seq, valid_until: Time::from_nanos(value), payload },
+            MESSAGE => {
+                let console = extra.checked_sub(1).map(console).transpose()?;
+                Body::Message { seq, valid_until: Time::from_nanos(value), console, payload }
+            }
             LOST => Body::Lost(range()?),
             LATE => Body::Late(range()?),
             LOST_AFTER_END => Body::LostAfterEnd(range()?),
@@ -189,12 +202,10 @@ impl<'a> Frame<'a> {
             LINK_DOWN => Body::LinkDown,
             LINK_UP => Body::LinkUp,
             CONTROLLER if value == 0 => Body::Controller(None),
-            CONTROLLER => Body::Controller(Some(
-                number.try_into().ok().and_then(Console::new).ok_or(BadFrame::Overflow)?,
-            )),
+            CONTROLLER => Body::Controller(Some(console(number)?)),
             TARGET_RATE => Body::TargetRate(TargetRate {
                 rate: Rate(number),
-                largest_burst: u64::from(u16::from_be_bytes([high, low])) * BURST_UNIT,
+                largest_burst: extra * BURST_UNIT,
                 survives_a_cut: value >> 32 != 0,
                 missed_ppm: value as u32,
             }),
@@ -254,7 +265,8 @@ mod tests {
     #[test]
     fn a_message_is_laid_out_as_documented() {
         let valid_until = Time::from_nanos(0x0102);
-        let bytes = bytes_of(Body::Message { seq: Seq(7), valid_until, payload: b"stop" });
+        let bytes =
+            bytes_of(Body::Message { seq: Seq(7), valid_until, console: None, payload: b"stop" });
         let expected: [&[u8]; 5] = [
             &[1, 1, 0, 0, 0x0a, 0x0b, 0x0c, 0x0d],
             &[0, 0, 0, 0, 0, 0, 0, 0xee],
@@ -263,12 +275,22 @@ mod tests {
             b"stop",
         ];
         assert_eq!(bytes, expected.concat());
+
+        let named =
+            Body::Message { seq: Seq(7), valid_until, console: Console::new(2), payload: &[] };
+        assert_eq!(bytes_of(named.clone())[..4], [1, 1, 0, 3]);
+        assert_eq!(Frame::parse(&bytes_of(named.clone())).unwrap().body, named);
     }
 
     #[test]
     fn every_kind_has_its_documented_number_and_reads_back() {
         let bodies = [
-            Body::Message { seq: Seq(3), valid_until: Time::from_nanos(9), payload: &[] },
+            Body::Message {
+                seq: Seq(3),
+                valid_until: Time::from_nanos(9),
+                console: None,
+                payload: &[],
+            },
             Body::Lost(Seq(4)..Seq(24)),
             Body::Late(Seq(3)..Seq(4)),
             Body::NewEpoch,

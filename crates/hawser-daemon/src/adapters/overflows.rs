@@ -1,0 +1,134 @@
+//! Names the messages that a socket of this host may have dropped, although it had room at their send.
+//!
+//! Another program may take that room, and with RPS a datagram reaches its socket only after the send has returned. The
+//! socket's own count of drops shows that, but not which datagram it was. So the messages of that time are named as late.
+//!
+//! One look serves a round, which is all that was sent between two calls of [`Overflows::judge`]. A count that has not
+//! grown does not show that a message has arrived. See `journal/decisions/gateway-evidence.md`.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+use hawser::runtime::backlog::only;
+use hawser_io::{Outgoing, ReceiveQueue, Socket};
+use hawser_proto::{Footprint, Seq, Time, TimeDelta};
+
+use super::ledger::Ledger;
+use super::reader::Reader;
+
+/// Another core has by then put a datagram from loopback into its socket.
+const ARRIVES_WITHIN: TimeDelta = TimeDelta::from_millis(10);
+/// The longest wait for a queue on loopback. What the socket still has in the kernel may be for another host.
+const LEAVES_WITHIN: TimeDelta = TimeDelta::from_secs(4);
+const FORGET_AFTER: TimeDelta = TimeDelta::from_secs(10);
+
+/// Watches the socket at one address.
+pub(super) struct Overflows {
+    /// The socket as it was seen before the latest send, at this time or later.
+    latest: (ReceiveQueue, Time),
+    to: SocketAddr,
+    from: Option<IpAddr>,
+    rounds: VecDeque<Round>,
+}
+
+struct Round {
+    /// The ledger holds the first of each run.
+    numbers: Vec<Range<Seq>>,
+    is_open: bool,
+    /// The socket before the first send.
+    queue: ReceiveQueue,
+    /// The last send, and the last time at which the kernel was seen to have some of them still.
+    sent_at: Time,
+    queued_at: Time,
+}
+
+impl Overflows {
+    pub fn new(datagram: Outgoing<'_>, latest: (ReceiveQueue, Time)) -> Self {
+        Self { latest, to: datagram.to, from: datagram.from, rounds: VecDeque::new() }
+    }
+
+    /// This message has been handed over in time, to the socket that was `seen` just before.
+    pub fn add(&mut self, seq: Seq, seen: (ReceiveQueue, Time), now: Time, ledger: &mut Ledger) {
+        self.latest = seen;
+        if !self.rounds.back().is_some_and(|it| it.is_open && it.queue.cookie == seen.0.cookie) {
+            let (numbers, queue) = (Vec::new(), seen.0);
+            self.rounds.push_back(Round {
+                numbers,
+                is_open: true,
+                queue,
+                sent_at: now,
+                queued_at: now,
+            });
+        }
+        let round = self.rounds.back_mut().expect("it has just been opened");
+        (round.sent_at, round.queued_at) = (now, now);
+        match round.numbers.last_mut().filter(|it| it.end == seq) {
+            Some(run) => run.end = only(seq).end,
+            None => {
+                ledger.hold(seq);
+                round.numbers.push(only(seq));
+            }
+        }
+    }
+
+    /// Notes what a send touches.
+    pub fn note_footprint(&self, footprint: &mut Footprint) {
+        footprint.add(self);
+        self.rounds.iter().for_each(|it| footprint.add(it));
+        self.rounds
+            .back()
+            .and_then(|it| it.numbers.last())
+            .into_iter()
+            .for_each(|it| footprint.add(it));
+    }
+
+    /// Settles the rounds that have had the time to arrive, or all if it `is_final`. Returns whether the socket has
+    /// dropped a datagram.
+    pub fn judge(
+        &mut self,
+        socket: &Socket,
+        now: Time,
+        is_final: bool,
+        ledger: &mut Ledger,
+    ) -> bool {
+        let Some(last) = self.rounds.back_mut() else { return false };
+        last.is_open = false;
+        if socket.buffers().has_unsent {
+            let waiting = self.rounds.iter_mut().filter(|it| now - it.sent_at < LEAVES_WITHIN);
+            waiting.for_each(|it| it.queued_at = now);
+        }
+        let arrived_by = |it: &Round| it.queued_at + ARRIVES_WITHIN;
+        let mut has_any_dropped = false;
+        while let Some(round) = self.rounds.pop_front_if(|it| is_final || now >= arrived_by(it)) {
+            let (latest, seen_at) = self.latest;
+            let queue =
+                if seen_at >= arrived_by(&round) { Some(latest) } else { self.look(socket) };
+            // A socket that has closed takes its count with it, as it does what it had not read.
+            let has_dropped = queue
+                .is_some_and(|it| it.cookie == round.queue.cookie && it.drops != round.queue.drops);
+            has_any_dropped |= has_dropped;
+            for run in round.numbers {
+                ledger.confirm(run.start);
+                if has_dropped {
+                    ledger.name_in_doubt(run);
+                }
+            }
+        }
+        has_any_dropped
+    }
+
+    /// Whether a message may still be on its way.
+    pub fn is_waiting(&self) -> bool {
+        !self.rounds.is_empty()
+    }
+
+    /// Whether nothing has been sent for long.
+    pub fn is_stale(&self, now: Time) -> bool {
+        !self.is_waiting() && now - self.latest.1 > FORGET_AFTER
+    }
+
+    fn look(&self, socket: &Socket) -> Option<ReceiveQueue> {
+        Reader::of(socket, Outgoing { from: self.from, ..(self.to, &[][..]).into() }).queue()
+    }
+}

@@ -1,0 +1,15 @@
+# XF12. With no trace, a published port counted as `received`
+
+Status: fixed
+
+Found by the outside test of the field (a model).
+
+**How it showed.** With `tstamp_allow_data = 0` and no privilege, a container dropped all 600 messages, and all were `received`.
+
+**Cause.** A missing trace was taken for a direct way.
+
+**Fix.** [Only a reader says `received`](../../decisions/gateway-evidence.md). What leaves a gateway counts as `passed_on`.
+
+**Cost.** So does a sound stream, and these drops get no number in the log.
+
+**Test.** `each_outcome_is_true_while_datagrams_are_dropped_diverted_and_delayed_at_random` demands that a gateway never says `received`. It does not build this very host, which the finder's script does.
