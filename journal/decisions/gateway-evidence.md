@@ -41,5 +41,6 @@ Receipts for every send on loopback would need no trace, but would cost a second
 - What the host's firewall drops silently has no number in the log, and raises no alarm. A framed reader still sees the gap. We did not keep the counters for the alarm alone, since XF15 showed it false too.
 - A `reject` rule, or a closed port behind a container's proxy, raises `no_listener` and names nothing.
 - Each Tally of a gateway's stream has an Unseen frame of a few bytes before it.
+- A busy stream asks for its socket's drops 20 times a second more. It had used what a later send saw, but an earlier message could still be in a queue then, and got no number.
 
-No thread reads `/proc` for this any more. That was not timed.
+No thread reads `/proc` for this any more. Neither was timed.

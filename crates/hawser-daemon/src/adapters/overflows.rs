@@ -25,11 +25,12 @@ const FORGET_AFTER: TimeDelta = TimeDelta::from_secs(10);
 
 /// Watches the socket at one address.
 pub(super) struct Overflows {
-    /// The socket as it was seen before the latest send, at this time or later.
-    latest: (ReceiveQueue, Time),
+    used_at: Time,
     to: SocketAddr,
     from: Option<IpAddr>,
     rounds: VecDeque<Round>,
+    /// At the last look, the kernel still had some of what was sent.
+    was_queued: bool,
 }
 
 struct Round {
@@ -38,28 +39,22 @@ struct Round {
     is_open: bool,
     /// The socket before the first send.
     queue: ReceiveQueue,
-    /// The last send, and the last time at which the kernel was seen to have some of them still.
+    /// The last send, and the last time at which the kernel may have had some of them still.
     sent_at: Time,
     queued_at: Time,
 }
 
 impl Overflows {
-    pub fn new(datagram: Outgoing<'_>, latest: (ReceiveQueue, Time)) -> Self {
-        Self { latest, to: datagram.to, from: datagram.from, rounds: VecDeque::new() }
+    pub fn new(Outgoing { to, from, .. }: Outgoing<'_>, now: Time) -> Self {
+        Self { used_at: now, to, from, rounds: VecDeque::new(), was_queued: false }
     }
 
-    /// This message has been handed over in time, to the socket that was `seen` just before.
-    pub fn add(&mut self, seq: Seq, seen: (ReceiveQueue, Time), now: Time, ledger: &mut Ledger) {
-        self.latest = seen;
-        if !self.rounds.back().is_some_and(|it| it.is_open && it.queue.cookie == seen.0.cookie) {
-            let (numbers, queue) = (Vec::new(), seen.0);
-            self.rounds.push_back(Round {
-                numbers,
-                is_open: true,
-                queue,
-                sent_at: now,
-                queued_at: now,
-            });
+    /// This message has been handed over in time. `queue` is the socket as it was seen before.
+    pub fn add(&mut self, seq: Seq, queue: ReceiveQueue, now: Time, ledger: &mut Ledger) {
+        self.used_at = now;
+        if !self.rounds.back().is_some_and(|it| it.is_open && it.queue.cookie == queue.cookie) {
+            let (numbers, sent_at, queued_at) = (Vec::new(), now, now);
+            self.rounds.push_back(Round { numbers, is_open: true, queue, sent_at, queued_at });
         }
         let round = self.rounds.back_mut().expect("it has just been opened");
         (round.sent_at, round.queued_at) = (now, now);
@@ -94,16 +89,16 @@ impl Overflows {
     ) -> bool {
         let Some(last) = self.rounds.back_mut() else { return false };
         last.is_open = false;
-        if socket.buffers().has_unsent {
+        let is_queued = socket.buffers().has_unsent;
+        if std::mem::replace(&mut self.was_queued, is_queued) || is_queued {
             let waiting = self.rounds.iter_mut().filter(|it| now - it.sent_at < LEAVES_WITHIN);
             waiting.for_each(|it| it.queued_at = now);
         }
-        let arrived_by = |it: &Round| it.queued_at + ARRIVES_WITHIN;
-        let mut has_any_dropped = false;
-        while let Some(round) = self.rounds.pop_front_if(|it| is_final || now >= arrived_by(it)) {
-            let (latest, seen_at) = self.latest;
-            let queue =
-                if seen_at >= arrived_by(&round) { Some(latest) } else { self.look(socket) };
+        let has_arrived = |it: &mut Round| is_final || now >= it.queued_at + ARRIVES_WITHIN;
+        // What a later send has seen does not serve: these may still have been in a queue then.
+        let (mut seen, mut has_any_dropped) = (None, false);
+        while let Some(round) = self.rounds.pop_front_if(has_arrived) {
+            let queue = *seen.get_or_insert_with(|| self.look(socket));
             // A socket that has closed takes its count with it, as it does what it had not read.
             let has_dropped = queue
                 .is_some_and(|it| it.cookie == round.queue.cookie && it.drops != round.queue.drops);
@@ -125,7 +120,7 @@ impl Overflows {
 
     /// Whether nothing has been sent for long.
     pub fn is_stale(&self, now: Time) -> bool {
-        !self.is_waiting() && now - self.latest.1 > FORGET_AFTER
+        !self.is_waiting() && now - self.used_at > FORGET_AFTER
     }
 
     fn look(&self, socket: &Socket) -> Option<ReceiveQueue> {
