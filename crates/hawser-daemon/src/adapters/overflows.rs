@@ -127,3 +127,31 @@ impl Overflows {
         Reader::of(socket, Outgoing { from: self.from, ..(self.to, &[][..]).into() }).queue()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_io::Options;
+
+    use super::*;
+
+    /// The first datagram waits in a queue, and finds the socket full only after the second has been sent.
+    #[test]
+    fn a_drop_that_comes_after_a_later_send_names_the_earlier_message_too() {
+        let bind = || Socket::bind(([127, 0, 0, 1], 0).into(), &Options::default()).unwrap();
+        let (socket, application, mut ledger) = (bind(), bind(), Ledger::for_test());
+        let datagram = Outgoing::from((application.local_addr(), &b"hoist"[..]));
+        let Some(queue) = Reader::of(&socket, datagram).queue() else {
+            return hawser_testkit::skip("this kernel has no `udp_diag`");
+        };
+        let at = |millis| Time::default() + TimeDelta::from_millis(millis);
+        let mut overflows = Overflows::new(datagram, at(0));
+        overflows.add(Seq(0), queue, at(0), &mut ledger);
+        assert!(!overflows.judge(&socket, at(1), false, &mut ledger));
+        overflows.add(Seq(1), queue, at(20), &mut ledger);
+        application.set_discarding(true).unwrap();
+        socket.send([datagram]);
+        hawser_testkit::eventually("it is dropped", || application.buffers().drops == 1);
+        assert!(overflows.judge(&socket, at(50), false, &mut ledger));
+        assert_eq!((ledger.failures.late, ledger.undelivered().held_from), (2, None));
+    }
+}
