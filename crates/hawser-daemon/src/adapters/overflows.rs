@@ -149,7 +149,7 @@ mod tests {
         assert!(!overflows.judge(&socket, at(1), false, &mut ledger));
         overflows.add(Seq(1), queue, at(20), &mut ledger);
         application.set_discarding(true).unwrap();
-        socket.send([datagram]);
+        socket.send_run([datagram]).unwrap();
         hawser_testkit::eventually("it is dropped", || application.buffers().drops == 1);
         assert!(overflows.judge(&socket, at(50), false, &mut ledger));
         assert_eq!((ledger.failures.late, ledger.undelivered().held_from), (2, None));
