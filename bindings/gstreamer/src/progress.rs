@@ -1,6 +1,7 @@
-//! Which buffer each sink has come to, and how much later the elements before it make timestamps.
+//! Which buffer each sink has come to, and for how much longer it holds the source's thread than timestamps say.
 
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 
 use gst::ClockTime;
 use gst::glib::WeakRef;
@@ -9,96 +10,98 @@ use gst_base::BaseSink;
 use gst_base::prelude::*;
 use parking_lot::Mutex;
 
+/// The source's streaming thread, and the timestamp of the buffer that it pushes.
+type Push = Arc<Mutex<Option<(ThreadId, ClockTime)>>>;
+
 #[derive(Default)]
-pub struct Progress(Mutex<Vec<Followed>>);
+pub struct Progress {
+    push: Push,
+    sinks: Mutex<Vec<Followed>>,
+}
 
 struct Followed {
     sink: WeakRef<BaseSink>,
-    /// What a probe last saw enter a sink that keeps no last sample.
-    probed: Option<Arc<Mutex<Option<Reached>>>>,
-    /// The buffer from which `shift` is measured.
-    measured: Option<Reached>,
-    /// How far that lay ahead of the newest that had left the source. A demuxer makes it over zero.
-    shift: ClockTime,
+    probe: Option<gst::PadProbeId>,
+    last: Arc<Mutex<Option<Reached>>>,
 }
 
 /// A sink's last buffer, in running time.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Reached {
     start: ClockTime,
     duration: ClockTime,
-}
-
-impl Reached {
-    fn new(buffer: &gst::BufferRef, segment: &gst::Segment) -> Option<Self> {
-        let start = segment.downcast_ref::<ClockTime>()?.to_running_time(buffer.pts()?)?;
-        Some(Self { start, duration: buffer.duration().unwrap_or_default() })
-    }
+    /// How far it lay ahead of the buffer that the source was pushing, as behind a demuxer. It is zero for one from
+    /// another thread, such as a mixer's, which says nothing about this source.
+    ahead: ClockTime,
 }
 
 impl Progress {
-    /// `newest` is the timestamp of the last buffer that has left the source.
-    pub fn follow(&self, sink: &BaseSink, newest: ClockTime) {
-        self.with(sink, |it, reached| {
-            if let Some(reached) = reached
-                && it.measured.replace(reached) != Some(reached)
-            {
-                it.shift = reached.start.saturating_sub(newest);
-            }
-        })
+    /// Call it on the streaming thread, as a buffer with this timestamp leaves.
+    pub fn note_push(&self, timestamp: ClockTime) {
+        *self.push.lock() = Some((thread::current().id(), timestamp));
     }
 
-    /// It may still hold the buffer that left the source with this timestamp, but is done with all before.
-    pub fn last_timestamp(&self, sink: &BaseSink) -> Option<ClockTime> {
-        self.with(sink, |it, reached| Some(reached?.start.saturating_sub(it.shift)))
+    /// The running time of its last buffer. It may still hold that one, but is done with all before.
+    pub fn reached(&self, sink: &BaseSink) -> Option<ClockTime> {
+        self.last(sink).map(|it| it.start)
     }
 
-    /// By at least so much, the sink will get a later timestamp for a buffer that leaves the source with this one.
-    pub fn shift(&self, sink: &BaseSink, timestamp: ClockTime) -> ClockTime {
-        self.with(sink, |it, _| match it.measured {
+    /// How much longer than this timestamp says the sink may have held the source's thread.
+    pub fn hold(&self, sink: &BaseSink, timestamp: ClockTime) -> ClockTime {
+        match self.last(sink) {
             // Timestamps that an element makes follow one another.
-            Some(Reached { start, duration }) if !it.shift.is_zero() => {
-                it.shift.max(start.saturating_add(duration).saturating_sub(timestamp))
+            Some(Reached { start, duration, ahead }) if !ahead.is_zero() => {
+                ahead.max(start.saturating_add(duration).saturating_sub(timestamp))
             }
             _ => ClockTime::ZERO,
-        })
+        }
     }
 
-    fn with<T>(&self, sink: &BaseSink, act: impl FnOnce(&mut Followed, Option<Reached>) -> T) -> T {
-        let mut all = self.0.lock();
-        let index = all.iter().position(|it| it.sink.upgrade().as_ref() == Some(sink));
-        let index = index.unwrap_or_else(|| {
-            all.retain(|it| it.sink.upgrade().is_some());
-            all.push(Followed::new(sink));
-            all.len() - 1
-        });
-        let reached = all[index].reached(sink);
-        act(&mut all[index], reached)
+    pub fn forget(&self) {
+        self.sinks.lock().clear();
+        self.push.lock().take();
+    }
+
+    /// The first call begins to follow the sink.
+    fn last(&self, sink: &BaseSink) -> Option<Reached> {
+        let mut all = self.sinks.lock();
+        if let Some(followed) = all.iter().find(|it| it.sink.upgrade().as_ref() == Some(sink)) {
+            return *followed.last.lock();
+        }
+        all.retain(|it| it.sink.upgrade().is_some());
+        all.push(Followed::new(sink, self.push.clone()));
+        None
     }
 }
 
 impl Followed {
-    fn new(sink: &BaseSink) -> Self {
-        Self { sink: sink.downgrade(), probed: None, measured: None, shift: ClockTime::ZERO }
-    }
-
-    fn reached(&mut self, sink: &BaseSink) -> Option<Reached> {
-        if self.probed.is_none() && sink.property("enable-last-sample") {
-            let sample = sink.last_sample()?;
-            return Reached::new(sample.buffer()?, sample.segment()?);
-        }
-        *self.probed.get_or_insert_with(|| probe(sink)).lock()
+    fn new(sink: &BaseSink, push: Push) -> Self {
+        let last = Arc::new(Mutex::new(None));
+        let noted = last.clone();
+        let kinds = gst::PadProbeType::BUFFER | gst::PadProbeType::BUFFER_LIST;
+        let probe = sink.sink_pad().add_probe(kinds, move |pad, info| {
+            let pushed = push.lock().filter(|it| it.0 == thread::current().id()).map(|it| it.1);
+            *noted.lock() = Reached::new(pad, info, pushed);
+            gst::PadProbeReturn::Ok
+        });
+        Self { sink: sink.downgrade(), probe, last }
     }
 }
 
-fn probe(sink: &BaseSink) -> Arc<Mutex<Option<Reached>>> {
-    let last = Arc::new(Mutex::new(None));
-    let (kinds, noted) = (gst::PadProbeType::BUFFER | gst::PadProbeType::BUFFER_LIST, last.clone());
-    sink.sink_pad().add_probe(kinds, move |pad, info| {
-        let first = info.buffer().map(|it| &**it).or_else(|| info.buffer_list()?.iter().next());
-        let event = pad.sticky_event::<gst::event::Segment>(0);
-        *noted.lock() = first.zip(event).and_then(|(it, event)| Reached::new(it, event.segment()));
-        gst::PadProbeReturn::Ok
-    });
-    last
+impl Drop for Followed {
+    fn drop(&mut self) {
+        if let Some((sink, probe)) = self.sink.upgrade().zip(self.probe.take()) {
+            sink.sink_pad().remove_probe(probe);
+        }
+    }
+}
+
+impl Reached {
+    fn new(pad: &gst::Pad, info: &gst::PadProbeInfo, pushed: Option<ClockTime>) -> Option<Self> {
+        let buffer = info.buffer().map(|it| &**it).or_else(|| info.buffer_list()?.iter().next())?;
+        let event = pad.sticky_event::<gst::event::Segment>(0)?;
+        let start = event.segment().downcast_ref::<ClockTime>()?.to_running_time(buffer.pts()?)?;
+        let ahead = pushed.map_or(ClockTime::ZERO, |it| start.saturating_sub(it));
+        Some(Self { start, duration: buffer.duration().unwrap_or_default(), ahead })
+    }
 }
