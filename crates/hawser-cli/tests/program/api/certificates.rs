@@ -319,3 +319,67 @@ fn a_list_that_fits_no_authority_is_refused_but_keeps_no_service_down() {
     port.0.refuses(&format!("status {}", as_client("own", RELAY)), &["Revoked"]);
     port.0.run(&format!("status {}", as_client("tos", RELAY)));
 }
+
+/// `authority NAME SUBJECT ISSUER OPTIONS...` makes one with a new key. `expire NAME ISSUER` replaces its certificate.
+const AUTHORITY: &str = r#"
+    authority() {
+        name=$1 subject=$2 issuer=$3; shift 3; $ec >$name.key
+        openssl req -x509 -key $name.key -subj "/CN=$subject" ${issuer:+-CA $issuer.crt -CAkey $issuer.key} "$@" >$name.crt
+    }
+    expire() {
+        if [ $1 = $2 ]; then by="-key $1.key"; else by="-CA $2.crt -CAkey $2.key"; fi
+        openssl x509 -in $1.crt $by -days -1 >expired; mv expired $1.crt
+    }
+"#;
+
+#[test]
+fn a_list_holds_for_the_clients_of_its_authoritys_earlier_key() {
+    let script = format!(
+        "{AUTHORITY} authority old issuing ca; authority new issuing ca; authority respelt ISSUING ca
+        authority root port ''; make own old $leaf $ec; make sound old $leaf $ec
+        for it in own sound; do cat old.crt >>$it.crt; done
+        revoke new own; revoke respelt own; revoke root tos"
+    );
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    for (files, client) in [
+        ("ca.crt old.crt new.crt new.crl", "own"),
+        ("ca.crt new.crt new.crl", "own"),
+        ("old.crt new.crt new.crl", "own"),
+        ("ca.crt respelt.crt respelt.crl", "own"),
+        ("ca.crt root.crt root.crl", "tos"),
+    ] {
+        port.shell(&format!("cat {files} >clients.crt"));
+        relay.reload().expect(files);
+        port.0.refuses(&format!("status {}", as_client(client, RELAY)), &["Revoked"]);
+        port.0.run(&format!("status {}", as_client("sound", RELAY)));
+    }
+}
+
+#[test]
+fn an_authority_in_the_file_escapes_nothing_that_its_chain_imposes() {
+    let script = format!(
+        "{AUTHORITY} authority expired-ca expired ca; expire expired-ca ca; authority old-root old ''
+        authority revoked revoked ca; revoke ca revoked; expire old-root old-root
+        authority narrow narrow ca -addext 'nameConstraints=critical,permitted;DNS:port.test'
+        for it in expired-ca revoked narrow; do authority below-$it below-$it $it; done
+        authority sound sound ca
+        for it in expired-ca below-expired-ca below-revoked below-narrow old-root sound; do make of-$it $it $leaf $ec; done"
+    );
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    for (files, authority, cause) in [
+        ("ca.crt expired-ca.crt", "expired-ca", "Expired"),
+        ("expired-ca.crt", "expired-ca", "Expired"),
+        ("old-root.crt ca.crt", "old-root", "Expired"),
+        ("ca.crt expired-ca.crt below-expired-ca.crt", "below-expired-ca", "Expired"),
+        ("ca.crt narrow.crt below-narrow.crt", "below-narrow", "NameConstraint"),
+        ("narrow.crt below-narrow.crt", "below-narrow", "NameConstraint"),
+        ("ca.crt ca.crl below-revoked.crt", "below-revoked", "UnknownIssuer"),
+    ] {
+        port.shell(&format!("cat {files} sound.crt >clients.crt"));
+        relay.reload().expect(files);
+        let status = |authority| format!("status {}", as_client(&format!("of-{authority}"), RELAY));
+        port.0.refuses(&status(authority), &[cause]);
+        port.0.run(&status("sound"));
+    }
+    relay.wait_for_stderr(&["api.client_ca", "certificate 2 is no root"]);
+}

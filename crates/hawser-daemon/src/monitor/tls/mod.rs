@@ -2,6 +2,7 @@
 
 mod authorities;
 mod pem;
+mod revocations;
 mod signed;
 
 use std::path::Path;
@@ -39,12 +40,10 @@ impl Credentials {
         let certificate = own.cert[0].clone();
         let authorities = Authorities::load(&api.client_ca).map_err(of("api.client_ca"))?;
         let provider = seeded_provider();
-        let verifier = WebPkiClientVerifier::builder_with_provider(
-            authorities.roots.clone(),
-            provider.clone(),
-        )
-        .build()
-        .expect("there is an authority");
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(authorities.all.clone(), provider.clone())
+                .build()
+                .expect("there is an authority");
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
@@ -61,9 +60,15 @@ impl Credentials {
         flaw(&self.certificate).map(|it| ConfigError::new("api.certificate", it))
     }
 
+    /// Why it may refuse the clients of an authority in its file.
+    pub(super) fn doubt(&self) -> Option<ConfigError> {
+        self.authorities.doubt().map(|it| ConfigError::new("api.client_ca", it))
+    }
+
     /// A list of revoked certificates that may revoke nobody, and whose issuer had no such list in the `old` ones.
     pub(super) fn stray_list(&self, old: Option<&Self>) -> Option<ConfigError> {
-        let message = self.authorities.stray_list(old.map(|it| &it.authorities))?;
+        let message =
+            self.authorities.revocations.stray_list(old.map(|it| &it.authorities.revocations))?;
         Some(ConfigError::new("api.client_ca", message))
     }
 
