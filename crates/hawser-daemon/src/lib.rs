@@ -25,6 +25,7 @@ mod cost;
 mod fleet;
 mod incidents;
 pub mod secrets;
+mod spool;
 
 /// A lab sets this variable for its endpoints. They then store no incidents, which a lab that is killed would leave behind.
 pub const IN_A_LAB: &str = "HAWSER_IN_A_LAB";

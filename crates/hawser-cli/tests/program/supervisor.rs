@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use nix::sys::ptrace;
@@ -13,7 +15,7 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use rustix::process::Signal;
 
-use crate::fixture::Service;
+use crate::fixture::{Program, Service};
 use crate::namespace::{is_permitted, run, shell};
 use crate::test_network::{COMMANDS, TestNetwork};
 
@@ -128,6 +130,61 @@ fn systemd_hears_of_readiness_reloads_and_the_stop() {
         systemd.service.signal(Signal::TERM);
         assert!(systemd.notification().starts_with("STOPPING=1\n"));
         systemd.service.stop(Signal::TERM);
+    }
+}
+
+/// Sends to it until it has no more room.
+fn fill(manager: &UnixDatagram) {
+    let send = || {
+        let other = UnixDatagram::unbound()?;
+        other.set_nonblocking(true)?;
+        other.send_to_addr(b"WATCHDOG=1\n", &manager.local_addr()?)
+    };
+    while send().is_ok() {}
+}
+
+#[test]
+fn a_stalled_supervisor_holds_up_nothing_and_hears_all_afterwards() {
+    for (kind, file, _) in KINDS {
+        let (_network, mut systemd) = Supervisor::start(kind, file);
+        systemd.notification();
+        fill(&systemd.socket);
+        // That is more than the watcher waits for an answer.
+        let since = Instant::now();
+        systemd.service.reload().unwrap();
+        eventually("the stall has lasted", || since.elapsed() > Duration::from_secs(4));
+        systemd.service.reload().unwrap();
+        for start in ["RELOADING=1", "READY=1"].repeat(2) {
+            assert!(systemd.notification().starts_with(start));
+        }
+        systemd.is_fed();
+        fill(&systemd.socket);
+        systemd.service.stop(Signal::TERM);
+    }
+}
+
+#[test]
+fn a_stalled_reader_of_errors_holds_up_no_reload_and_no_stop() {
+    for (kind, file, _) in KINDS {
+        let (network, systemd) = Supervisor::start(kind, file);
+        drop(systemd);
+        let (_journal, mut errors) = UnixStream::pair().unwrap();
+        errors.set_nonblocking(true).unwrap();
+        while errors.write(b"\n").is_ok() {}
+        errors.set_nonblocking(false).unwrap();
+        let (fixture, good) = (&network.fixture, network.fixture.read(file));
+        let mut command = fixture.command(&format!("{kind} {file}"));
+        command.stdout(fs::File::create(fixture.path("log")).unwrap());
+        let mut service = Program(command.stderr(OwnedFd::from(errors)).spawn().unwrap());
+        let logs = |event: &str| eventually(event, || fixture.read("log").contains(event));
+        logs("\"ready\"");
+        for (text, event) in [("mistake", "\"reload_failed\""), (&good, "\"reloaded\"")] {
+            fixture.write(file, text);
+            service.signal(Signal::HUP);
+            logs(event);
+        }
+        service.signal(Signal::TERM);
+        service.finish();
     }
 }
 

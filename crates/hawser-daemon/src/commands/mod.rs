@@ -44,8 +44,8 @@ impl Command {
         match self {
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
-            Self::Endpoint(args) => service::endpoint::run(args).or_else(service::failed),
-            Self::Relay(args) => service::relay::run(args).or_else(service::failed),
+            Self::Endpoint(args) => service::run(|| service::endpoint::run(args)),
+            Self::Relay(args) => service::run(|| service::relay::run(args)),
             Self::Status(args) => watch::status::run(args),
             Self::Top(args) => watch::top::run(args),
             Self::Explain(args) => watch::explain::run(*args),

@@ -1,7 +1,5 @@
 //! What every service process needs: signals, notifications to systemd, and standard error.
 
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::mpsc;
@@ -13,11 +11,12 @@ use hawser::config::{ConfigError, EndpointSettings, RelaySettings};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use super::manager::{self, notify};
 use crate::diagnosis::{host_warnings, relay_host_warnings};
-use crate::errln;
 use crate::log::Changes;
 use crate::log::Event;
 use crate::monitor::{Reload, Reloads};
+use crate::{errln, output};
 
 /// How often the service looks for parts of its heap that fill a huge page.
 const COLLAPSE_EVERY: Duration = Duration::from_secs(1);
@@ -62,6 +61,15 @@ impl Signals {
     }
 }
 
+/// Runs a service, which never waits for the reader of its errors or for its manager. Its end waits a second for each.
+pub fn run(service: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+    output::spool_reports().and_then(|()| manager::connect()).context("cannot start a thread")?;
+    let status = service().unwrap_or_else(failed);
+    output::flush_reports();
+    manager::flush();
+    Ok(status)
+}
+
 /// Starts a thread that lasts as long as the process.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
     let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
@@ -84,7 +92,7 @@ pub fn ready(ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static) -> a
 }
 
 /// Says why a service cannot run, and gives its exit status.
-pub fn failed(error: anyhow::Error) -> anyhow::Result<ExitCode> {
+fn failed(error: anyhow::Error) -> ExitCode {
     /// As for a wrong command line. The units do not start a service again after this.
     const FILE_IS_WRONG: u8 = 2;
     /// The units restart a service at once, for the sake of a crash. What keeps it from starting lasts longer.
@@ -96,12 +104,12 @@ pub fn failed(error: anyhow::Error) -> anyhow::Result<ExitCode> {
         _ => error.downcast_ref::<ConfigError>(),
     };
     if mistake.is_some_and(|it| !it.is_outage()) {
-        return Ok(FILE_IS_WRONG.into());
+        return FILE_IS_WRONG.into();
     }
     if std::env::var_os("NOTIFY_SOCKET").is_some() {
         thread::sleep(PAUSE);
     }
-    Ok(ExitCode::FAILURE)
+    ExitCode::FAILURE
 }
 
 /// Runs a reload, tells systemd, the operator and whoever has asked how it went, and returns the line for programs.
@@ -144,16 +152,4 @@ pub fn warn_of_host(file: &Path, settings: &EndpointSettings) {
 /// Warns of a relay's addresses that this host does not have now.
 pub fn warn_of_relays_host(file: &Path, settings: &RelaySettings) {
     warn(&Vec::from_iter(relay_host_warnings(settings).into_iter().map(|it| it.in_file(file))));
-}
-
-/// Does nothing unless systemd is listening. If it misses something, its own time-outs handle that.
-pub(super) fn notify(states: &[NotifyState<'_>]) {
-    let Some(name) = std::env::var_os("NOTIFY_SOCKET") else { return };
-    // `sd_notify::notify` takes an abstract name for a path.
-    let address = match name.as_encoded_bytes() {
-        [b'@', name @ ..] => SocketAddr::from_abstract_name(name),
-        _ => SocketAddr::from_pathname(name),
-    };
-    let text = String::from_iter(states.iter().map(|state| format!("{state}\n")));
-    address.and_then(|to| UnixDatagram::unbound()?.send_to_addr(text.as_bytes(), &to)).ok();
 }

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Signal, getppid, kill_process};
-use sd_notify::NotifyState;
 
-use super::process::{notify, spawn};
+use super::manager;
+use super::process::spawn;
 
 /// The name by which the program is the watcher.
 const WATCHER: &str = "hawser-watchdog";
@@ -35,7 +35,7 @@ pub(super) fn start(
     spawn("watchdog", move || {
         while ping().is_ok() {
             watcher.feed();
-            notify(&[NotifyState::Watchdog]);
+            manager::ping();
             thread::sleep(WAIT.min(timeout / PINGS_IN_A_TIMEOUT));
         }
     })
