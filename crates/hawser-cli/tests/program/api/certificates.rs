@@ -320,15 +320,11 @@ fn a_list_that_fits_no_authority_is_refused_but_keeps_no_service_down() {
     port.0.run(&format!("status {}", as_client("tos", RELAY)));
 }
 
-/// `authority NAME SUBJECT ISSUER OPTIONS...` makes one with a new key. `expire NAME ISSUER` replaces its certificate.
+/// `authority NAME SUBJECT ISSUER OPTIONS...` makes one with a new key.
 const AUTHORITY: &str = r#"
     authority() {
         name=$1 subject=$2 issuer=$3; shift 3; $ec >$name.key
         openssl req -x509 -key $name.key -subj "/CN=$subject" ${issuer:+-CA $issuer.crt -CAkey $issuer.key} "$@" >$name.crt
-    }
-    expire() {
-        if [ $1 = $2 ]; then by="-key $1.key"; else by="-CA $2.crt -CAkey $2.key"; fi
-        openssl x509 -in $1.crt $by -days -1 >expired; mv expired $1.crt
     }
 "#;
 
@@ -358,8 +354,13 @@ fn a_list_holds_for_the_clients_of_its_authoritys_earlier_key() {
 #[test]
 fn an_authority_in_the_file_escapes_nothing_that_its_chain_imposes() {
     let script = format!(
-        "{AUTHORITY} authority expired-ca expired ca; expire expired-ca ca; authority old-root old ''
-        authority revoked revoked ca; revoke ca revoked; expire old-root old-root
+        "{AUTHORITY} make expired-ca ca basicConstraints=CA:TRUE $ec; : >index; echo 10 >serial
+        printf '[ca]\\ndefault_ca=ca\\ndatabase=index\\nserial=serial\\npolicy=any\\n[any]\\nCN=supplied' >past.cnf
+        openssl req -new -key expired-ca.key -subj /CN=expired-ca >request
+        openssl ca -batch -notext -config past.cnf -outdir . -md sha256 -cert ca.crt -keyfile ca.key -in request \
+            -extfile extensions -startdate 20200101000000Z -enddate 20210101000000Z >expired-ca.crt
+        authority old-root old ''; openssl x509 -in old-root.crt -key old-root.key -days -1 >x; mv x old-root.crt
+        authority revoked revoked ca; revoke ca revoked
         authority narrow narrow ca -addext 'nameConstraints=critical,permitted;DNS:port.test'
         for it in expired-ca revoked narrow; do authority below-$it below-$it $it; done
         authority sound sound ca

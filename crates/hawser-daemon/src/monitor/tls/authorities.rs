@@ -129,3 +129,28 @@ pub fn roots(file: &Path, all: &[CertificateDer<'static>]) -> Result<Arc<RootCer
     }
     Ok(roots.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::super::signed::CHECKS;
+    use super::*;
+
+    #[test]
+    fn a_large_bundle_costs_a_few_checks_for_each_authority() {
+        let script = r"new='openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256'
+            for it in $(seq 20); do
+                $new -subj /CN=root-$it -keyout key -out root
+                $new -subj /CN=issuing-$it -keyout /dev/null -CA root -CAkey key | cat root - >>all
+            done
+            printf '[ca]\ndefault_ca=ca\ndatabase=index\ncrlnumber=number\ndefault_md=sha256' >cnf
+            : >index; echo 01 >number; openssl ca -config cnf -cert root -keyfile key -gencrl -crldays 1 >>all";
+        let folder = tempfile::tempdir().unwrap();
+        let made = Command::new("sh").args(["-ec", script]).current_dir(&folder).output().unwrap();
+        assert!(made.status.success(), "{made:?}");
+        let authorities = Authorities::load(&folder.path().join("all")).unwrap();
+        assert_eq!((authorities.tops.len(), authorities.intermediates.len()), (20, 20));
+        assert!(CHECKS.get() <= 2 * 40, "{} checks", CHECKS.get());
+    }
+}

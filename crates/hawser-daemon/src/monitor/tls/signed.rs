@@ -25,6 +25,12 @@ pub struct Certificate {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Name(Vec<Vec<u8>>);
 
+#[cfg(test)]
+thread_local! {
+    /// The signatures that this thread has checked.
+    pub static CHECKS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// A value in DER.
 struct Value<'a> {
     whole: &'a [u8],
@@ -103,6 +109,8 @@ pub fn is_signed_by(whole: &[u8], key: &[u8]) -> bool {
     else {
         return false;
     };
+    #[cfg(test)]
+    CHECKS.set(CHECKS.get() + 1);
     algorithms_of(whole).any(|it| key.verify_signature(it, signed.whole, signature).is_ok())
 }
 
