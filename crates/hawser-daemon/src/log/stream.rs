@@ -110,7 +110,7 @@ impl StreamLog {
                 note.epoch(),
                 note.numbers(),
             )));
-            log.queue.backlog.lock().1.notes.push(note);
+            log.erase_when_written(vec![note]);
         }
         log
     }
@@ -133,6 +133,11 @@ impl StreamLog {
             .flat_map(|it| it.take(kind))
             .filter(|it| !it.numbers().is_empty())
             .collect()
+    }
+
+    /// Keeps those until the lines that [tell of them](Self::write_earlier) are out.
+    pub fn erase_when_written(&self, notes: Vec<Note>) {
+        self.logger.erase_when_written(notes);
     }
 
     /// Another log of the same stream, for what happens after its end.

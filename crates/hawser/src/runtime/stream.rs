@@ -120,6 +120,7 @@ impl Stream {
         if now - if self.is_switched { TimeDelta::ZERO } else { overdue } < self.look_at.get() {
             let undelivered = adapters.all[self.adapter].undelivered(self.key);
             undelivered.into_iter().for_each(|it| connection.set_undelivered(it));
+            self.tail.settle(undelivered);
         } else {
             self.look_at.set(now + LOOK_EVERY);
             adapters.all[self.adapter].flush();
@@ -183,7 +184,11 @@ impl Stream {
     /// The adapter must have had all events of its latest epoch.
     pub fn tell_checked(&self, connection: &Connection, adapters: &mut Adapters, now: Time) {
         if let Some(checked) = self.epoch.get().and_then(|it| connection.checked(now, it)) {
-            adapters.all[self.adapter].note_checked(self.key, checked);
+            let adapter = &mut adapters.all[self.adapter];
+            // The adapter is about to forget its notes of these numbers.
+            self.tail.close_gaps(checked.next);
+            self.tail.settle(adapter.undelivered(self.key));
+            adapter.note_checked(self.key, checked);
         }
     }
 
@@ -300,7 +305,7 @@ impl<'a> Dispatcher<'a> {
     pub fn report_earlier_ends(&mut self, connection: &mut Connection) {
         while let Some((epoch, next)) = connection.poll_earlier_end() {
             for (_, stream) in self.streams {
-                if let Some(numbers) = stream.tail.take_unreported(epoch, next) {
+                for numbers in stream.tail.take_unreported(epoch, next) {
                     self.flush();
                     self.adapters.all[stream.adapter]
                         .handle_lost_after_end(stream.key, epoch, numbers);
@@ -445,7 +450,9 @@ impl<'a> Dispatcher<'a> {
         if stream.hides(&event) {
             return;
         }
-        if self.unflushed != Some(stream.adapter) {
+        // The tail's note ends with its epoch, so nothing may be left in a batch.
+        let is_end = matches!(event, Event::Connection(ConnectionEvent::EpochEnded { .. }));
+        if self.unflushed != Some(stream.adapter) || is_end {
             self.flush();
         }
         if let (Event::Delivered { .. }, Some(origin)) = (&event, stream.origin.get()) {
