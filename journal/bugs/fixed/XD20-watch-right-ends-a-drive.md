@@ -12,4 +12,4 @@ Found by the outside test of desks (a model), on real processes.
 
 **Cost.** One field in the notes.
 
-**Test.** `a_client_that_may_change_only_watchers_ends_no_drive`.
+**Tests.** `a_client_that_may_change_only_watchers_ends_no_drive`, and on real processes `a_client_that_may_change_only_watchers_ends_no_drive_at_a_host_that_lists_the_desk_as_one`.

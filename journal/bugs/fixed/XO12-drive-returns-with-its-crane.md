@@ -16,4 +16,4 @@ A limit of time was rejected: a drive must outlast a cut of any length.
 
 **What remains.** Only the host knows of its edit, and only in memory. If the desk does not hear it until it has restarted with the crane, or a standby has taken the crane over, that looks like any cut and the drive goes on. So it does if a dead host stays in the desk's file while its crane joins another. To end those, the crane must hear of the edit.
 
-**Tests.** `a_drive_whose_crane_has_left_its_hosts_file_does_not_come_back_with_that` and `a_desk_waits_for_no_crane_of_a_host_that_has_left_its_file`.
+**Tests.** `a_drive_whose_crane_has_left_its_hosts_file_does_not_come_back_with_that` and `a_desk_waits_for_no_crane_of_a_host_that_has_left_its_file`, and on real processes `a_crane_that_a_restart_has_left_out_has_no_desks_when_it_is_put_back`.

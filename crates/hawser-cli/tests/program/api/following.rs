@@ -2,6 +2,7 @@
 //! plays both routes.
 
 mod direct;
+mod edits;
 
 use std::net::UdpSocket;
 use std::thread;

@@ -13,6 +13,7 @@ mod listen;
 mod openapi;
 mod players;
 mod refusals;
+mod rights;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};

@@ -77,7 +77,6 @@ pub(super) async fn assign(
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         (desk.waiting, desk.unconfirmed) = (false, false);
-        desk.direct = mode == Mode::Control && board.drives_directly(&desk.name);
         let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
         board.assign(
             &desk.name,
@@ -85,7 +84,10 @@ pub(super) async fn assign(
             [if_free, hears_crane],
             times,
             may_displace,
-        )
+        )?;
+        // The host may have learnt the route while the command waited.
+        desk.direct = mode == Mode::Control && board.drives_directly(&desk.name);
+        Ok(())
     })
     .await
 }

@@ -1,0 +1,25 @@
+//! What an edit ends does not come back when it is undone.
+
+use super::*;
+
+#[test]
+fn a_crane_that_a_restart_has_left_out_has_no_desks_when_it_is_put_back() {
+    for mut site in Site::each() {
+        site.hosts[SOUTH].signal(Signal::KILL);
+        site.hosts[NORTH].stop(Signal::TERM);
+        let file = site.fixture.read(HOSTS[NORTH]);
+        let others = file.split("[[peer]]").filter(|it| !it.contains("name = \"crane-0007\""));
+        site.fixture.write(HOSTS[NORTH], &Vec::from_iter(others).join("[[peer]]"));
+        site.restart(NORTH);
+        for desk in [&site.desks[0], &site.desks[2]] {
+            desk.wait_for(|it| {
+                matches!(it, Event::Desk { crane: None, cause: Cause::CraneGone, .. })
+            });
+        }
+        site.fixture.write(HOSTS[NORTH], &file);
+        site.hosts[NORTH].reload().unwrap();
+        site.confirm(NORTH, "take crane-0007");
+        site.confirm(NORTH, "desk control desk-0002 crane-0007 --if-free");
+        site.expect(Some(2), &[2]);
+    }
+}
