@@ -250,14 +250,29 @@ fn a_fragmented_message_that_is_dropped_in_silence_has_the_frame_of_a_loss() {
     let (plc, ends) = (Plc::new(), Ends::towards(FRAMED, "[fd09::2]:7301", "1s"));
     ends.send(0, 8);
     eventually("the way is clear", || plc.framed() == [0]);
-    ends.send(1, 4_000);
-    eventually("a long one has come", || plc.framed() == [0, 1]);
-    run("ip -n plc address flush dev far scope global && ip neighbour flush dev near");
-    ends.send(2, 4_000);
-    eventually("it is late", || ends.late_and_lost()[0].contains(&2));
-    run("ip link set near address 02:00:00:00:00:09");
-    switch_plc_on();
-    eventually("each number has its frame", || plc.framed() == [0, 1, 2]);
+    let changes = || {
+        let events = ends.events_at_crane();
+        events.iter().filter(|it| matches!(it, Event::LinkDown | Event::LinkUp)).count()
+    };
+    let mut before = changes();
+    for number in (2..).step_by(2) {
+        ends.send(number - 1, 4_000);
+        eventually("a long one has come", || plc.framed().into_iter().eq(0..number));
+        run("ip -n plc address flush dev far scope global && ip neighbour flush dev near");
+        ends.send(number, 4_000);
+        let named = || ends.late_and_lost().map(|it| it.contains(&number));
+        eventually("it is named", || named() != [false; 2]);
+        let [is_late, _] = named();
+        // After a stall of the console, a frame of the link may be what waits in the kernel. The message is then lost.
+        assert!(is_late || std::mem::replace(&mut before, changes()) < before);
+        run(&format!("ip link set near address 02:00:00:00:00:{number:02x}"));
+        switch_plc_on();
+        eventually("each number has its frame", || plc.framed().into_iter().eq(0..=number));
+        if is_late {
+            break;
+        }
+        println!("a frame came before {number}");
+    }
 }
 
 /// The kernel drops a frame in the first outage, and a message in the second.
