@@ -7,6 +7,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::access::Access;
+use crate::diagnosis::Fault;
+
+const UNREADABLE: (Fault, &str) = (
+    Fault::WrongVersion,
+    "the notes between this desk and its host cannot be read, so no assignment works; install the same release on both",
+);
 
 /// From a host.
 #[derive(Serialize, Deserialize)]
@@ -42,16 +48,34 @@ pub(super) struct End {
     pub next: u64,
 }
 
-/// Reads the notes of one epoch.
 #[derive(Default)]
-pub(super) struct NoteReader(Option<Seq>);
+pub(super) struct NoteReader {
+    /// The newest of this epoch.
+    newest: Option<Seq>,
+    /// How many messages were no notes.
+    pub unreadable: u64,
+    /// There is none until this epoch has had such a message.
+    owes_alarm: Option<bool>,
+}
 
 impl NoteReader {
     /// There is none if a newer one has overtaken it, or if it is not a note.
     pub fn read<T: DeserializeOwned>(&mut self, seq: Seq, bytes: &[u8]) -> Option<T> {
-        let note = serde_json::from_slice(bytes).ok().filter(|_| self.0 < Some(seq))?;
-        self.0 = Some(seq);
-        Some(note)
+        let Ok(note) = serde_json::from_slice(bytes) else {
+            self.unreadable += 1;
+            self.owes_alarm.get_or_insert(true);
+            return None;
+        };
+        (self.newest < Some(seq)).then(|| self.newest = Some(seq)).and(Some(note))
+    }
+
+    /// Once in an epoch that has had a message which is no note.
+    pub fn take_alarm(&mut self) -> Option<(Fault, &'static str)> {
+        self.owes_alarm.as_mut().is_some_and(std::mem::take).then_some(UNREADABLE)
+    }
+
+    pub fn end_epoch(&mut self) {
+        *self = Self { unreadable: self.unreadable, ..Self::default() };
     }
 }
 
@@ -59,4 +83,27 @@ impl NoteReader {
 pub(super) fn send(sink: &mut Sink<'_>, as_of: Time, note: &impl Serialize) {
     let bytes = serde_json::to_vec(note).expect("it has no map");
     sink.send(hawser::now(), as_of, &bytes).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_cannot_be_read_is_counted_and_named_once_in_an_epoch() {
+        let mut reader = NoteReader::default();
+        for epochs in 1..=2 {
+            assert_eq!(
+                (reader.read(Seq(1), b"7"), reader.read(Seq(0), b"6")),
+                (Some(7), None::<u8>)
+            );
+            assert_eq!(reader.take_alarm(), None);
+            for (seq, alarm) in [(3, Some(UNREADABLE)), (4, None)] {
+                assert_eq!(reader.read::<u8>(Seq(seq), b"{}"), None);
+                assert_eq!(reader.take_alarm(), alarm);
+            }
+            assert_eq!((reader.read(Seq(2), b"8"), reader.unreadable), (Some(8), 2 * epochs));
+            reader.end_epoch();
+        }
+    }
 }
