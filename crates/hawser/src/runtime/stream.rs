@@ -12,6 +12,7 @@ use slab::Slab;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::hidden::Hidden;
+use super::link_word::LinkWord;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
 use super::tail::Tail;
@@ -70,6 +71,7 @@ pub(super) struct Stream {
     /// At a crane: its adapter has the stream of another connection.
     pub hidden: Cell<Option<Hidden>>,
     pub tail: Tail,
+    pub link_word: LinkWord,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -326,6 +328,15 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// Tells the streams that have no epoch of an outage, if their applications believe that the link is up.
+    pub fn tell_outage(mut self) {
+        for (_, stream) in self.streams {
+            if stream.closing.is_none() && !stream.is_hidden() && stream.link_word.take_debt() {
+                self.put(stream, Event::Connection(ConnectionEvent::LinkDown));
+            }
+        }
+    }
+
     /// Gives its adapter a stream that has been hidden.
     pub fn show(mut self, connection: &mut Connection, stream: &Stream) {
         for event in stream.hidden.take().into_iter().flat_map(Hidden::events) {
@@ -441,6 +452,7 @@ impl<'a> Dispatcher<'a> {
     fn put(&mut self, stream: &Stream, event: Event<'_>) {
         if let Event::Connection(event) = event {
             stream.meter.note(event);
+            stream.link_word.follow(event, !stream.is_hidden());
         }
         if stream.hides(&event) {
             return;

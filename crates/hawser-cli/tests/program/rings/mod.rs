@@ -5,6 +5,7 @@ mod ends;
 mod faults;
 mod hostile;
 mod hosts;
+mod links;
 mod names;
 mod outcomes;
 mod replaced;

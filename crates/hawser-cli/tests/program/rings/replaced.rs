@@ -8,7 +8,7 @@ use hawser::{Epoch, Event, Events};
 use hawser_daemon::log;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 
-use super::{CRANE, Kind, Pair};
+use super::{CRANE, KINDS, Kind, Pair};
 use crate::direct::{Reader, peer, receives, sends, write_end};
 use crate::test_network::CONSOLE;
 
@@ -94,6 +94,27 @@ fn sends_at_once_and_hears_of_its_epochs_in_turn(kind: Kind) {
         let end = Some((MESSAGES, MESSAGES, true));
         assert_eq!(changes.join().unwrap(), [(first, None), (first, end), (second.unwrap(), None)]);
     });
+}
+
+#[test]
+fn an_epoch_that_has_waited_for_its_predecessors_end_begins_with_the_state_of_the_link() {
+    for kind in KINDS {
+        let (mut pair, _reader) = steady_pair();
+        pair.rewrite(CONSOLE, &[("video", "")]);
+        pair.console.reload().unwrap();
+        let endpoint = pair.open(CONSOLE, kind);
+        let mut events = endpoint.events().unwrap();
+        let sender = endpoint.peer("peer").unwrap().sender("video").unwrap();
+        let first = sender.wait_for_epoch(TIMEOUT).unwrap();
+        sender.send(b"picture").unwrap();
+        pair.rewrite(CONSOLE, &[("video", "priority = 'low'")]);
+        match kind {
+            Kind::Linked => _ = endpoint.reload().unwrap(),
+            Kind::Attached => _ = pair.console.reload().unwrap(),
+        }
+        while next_change(&mut events).0 == first {}
+        while !matches!(events.recv_timeout(TIMEOUT).unwrap().1, Event::LinkUp | Event::LinkDown) {}
+    }
 }
 
 #[test]

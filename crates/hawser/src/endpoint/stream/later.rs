@@ -31,6 +31,14 @@ pub(super) fn is_of_an_epoch(event: &StreamEvent) -> bool {
 impl State {
     pub(super) fn tell(&mut self, event: StreamEvent) {
         let later = &mut self.later;
+        // The state of the link is news now, and each epoch that waits must begin with it too.
+        let is_link = matches!(
+            event,
+            StreamEvent::Connection(ConnectionEvent::LinkUp | ConnectionEvent::LinkDown)
+        );
+        if let Some(epoch) = later.epoch.filter(|_| is_link) {
+            later.events.push(Record { at: now(), epoch, event: event.clone() });
+        }
         if later.predecessors == 0 || !is_of_an_epoch(&event) {
             return self.unread.push_event(now(), event);
         }
