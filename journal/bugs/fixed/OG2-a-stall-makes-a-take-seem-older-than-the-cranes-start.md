@@ -8,6 +8,6 @@ Found as a rare failure of `a_take_that_a_full_memory_cannot_hold…`, and trace
 
 **Cause.** Both dates that are compared come from one round trip each, and a slow answer moves each towards a refusal: the command's own, from the API's list, and that of the crane's start.
 
-**Fix.** Each is asked for again if its answer was slow. A command with `--host` is still dated by one request.
+**Fix.** Each is asked for again if its answer was slow. [XT2](XT2-a-stall-dates-a-take-too-early.md) has the rest.
 
 **Test.** `a_take_just_after_the_cranes_start_succeeds_although_its_console_stalls`, which failed before. The command's own date was checked only by the script that showed it.
