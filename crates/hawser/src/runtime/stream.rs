@@ -12,6 +12,7 @@ use slab::Slab;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::hidden::Hidden;
+use super::last_place::LastPlace;
 use super::link_word::LinkWord;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
@@ -66,6 +67,8 @@ pub(super) struct Stream {
     pub epoch: Cell<Option<Epoch>>,
     /// The place of a send stream's present or next epoch, unless its messages are another's.
     pub count: Cell<Option<Count>>,
+    /// At a crane, for the commands that come through a host.
+    pub last_place: LastPlace,
     /// It has had no epoch since a switch, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
     /// At a crane: its adapter has the stream of another connection.
@@ -115,6 +118,8 @@ impl Stream {
             let adapter = &mut adapters.all[self.adapter];
             adapter.note_unchecked(self.key, since);
             adapter.onward(self.key).into_iter().for_each(|it| connection.set_onward(self.id, it));
+        } else if self.origin.get().is_some() {
+            self.report_gap(connection, adapters);
         }
         if now < self.settle_at.get() {
             return;
@@ -122,6 +127,7 @@ impl Stream {
         if now - if self.is_switched { TimeDelta::ZERO } else { overdue } < self.look_at.get() {
             let undelivered = adapters.all[self.adapter].undelivered(self.key);
             undelivered.into_iter().for_each(|it| connection.set_undelivered(it));
+            self.tail.settle(undelivered);
         } else {
             self.look_at.set(now + LOOK_EVERY);
             adapters.all[self.adapter].flush();
@@ -156,6 +162,19 @@ impl Stream {
         }
     }
 
+    /// Reports the commands that a desk has sent between the last epoch and this one, once their count shows them.
+    fn report_gap(&self, connection: &mut Connection, adapters: &mut Adapters) {
+        if let Some(epoch) = self.epoch.get()
+            && let Some(Counted::First(first)) = connection.poll_count(epoch)
+            && let Some((last, end)) = self.last_place.advance(epoch, first)
+        {
+            for numbers in self.tail.take_unreported(last, end) {
+                adapters.all[self.adapter].flush();
+                adapters.all[self.adapter].handle_lost_after_end(self.key, last, numbers);
+            }
+        }
+    }
+
     /// Counts the messages that were refused between two connections' epochs, since a watcher's epoch spans both.
     pub fn count_refused(&self, adapters: &Adapters) {
         if let Some(before) = self.refused_before.take() {
@@ -185,7 +204,11 @@ impl Stream {
     /// The adapter must have had all events of its latest epoch.
     pub fn tell_checked(&self, connection: &Connection, adapters: &mut Adapters, now: Time) {
         if let Some(checked) = self.epoch.get().and_then(|it| connection.checked(now, it)) {
-            adapters.all[self.adapter].note_checked(self.key, checked);
+            let adapter = &mut adapters.all[self.adapter];
+            // The adapter is about to forget its notes of these numbers.
+            self.tail.close_gaps(checked.next);
+            self.tail.settle(adapter.undelivered(self.key));
+            adapter.note_checked(self.key, checked);
         }
     }
 
@@ -302,7 +325,7 @@ impl<'a> Dispatcher<'a> {
     pub fn report_earlier_ends(&mut self, connection: &mut Connection) {
         while let Some((epoch, next)) = connection.poll_earlier_end() {
             for (_, stream) in self.streams {
-                if let Some(numbers) = stream.tail.take_unreported(epoch, next) {
+                for numbers in stream.tail.take_unreported(epoch, next) {
                     self.flush();
                     self.adapters.all[stream.adapter]
                         .handle_lost_after_end(stream.key, epoch, numbers);
@@ -433,6 +456,12 @@ impl<'a> Dispatcher<'a> {
                 self.flush();
                 stream.pass_count(connection, self.adapters);
             }
+            (ConnectionEvent::EpochEnded { epoch, next, .. }, Direction::Receive, false)
+                if stream.origin.get().is_some() =>
+            {
+                stream.report_gap(connection, self.adapters);
+                stream.last_place.note_end(epoch, next);
+            }
             _ => {}
         }
     }
@@ -457,7 +486,9 @@ impl<'a> Dispatcher<'a> {
         if stream.hides(&event) {
             return;
         }
-        if self.unflushed != Some(stream.adapter) {
+        // The tail's note ends with its epoch, so nothing may be left in a batch.
+        let is_end = matches!(event, Event::Connection(ConnectionEvent::EpochEnded { .. }));
+        if self.unflushed != Some(stream.adapter) || is_end {
             self.flush();
         }
         if let (Event::Delivered { .. }, Some(origin)) = (&event, stream.origin.get()) {

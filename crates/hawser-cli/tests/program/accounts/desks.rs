@@ -152,8 +152,9 @@ impl Run {
     /// By how many numbers the source is ahead of the host, once it has settled all that was written.
     fn not_passed_on(&self) -> Result<i64, String> {
         let [source, host] = [SOURCE, HOST].map(|it| self.counts(it));
-        let is_settled =
-            |it: &Messages| it.peer_received + it.peer_lost + it.unconfirmed == it.sent;
+        let is_settled = |it: &Messages| {
+            it.peer_received + it.passed_on + it.peer_lost + it.unconfirmed == it.sent
+        };
         let has_all = source.sent + source.refused == self.written as u64;
         (has_all && is_settled(&source) && is_settled(&host))
             .then(|| source.sent as i64 - host.sent as i64)
@@ -198,12 +199,9 @@ impl Run {
             Ending::Release => self.command("desk release desk"),
         }
         self.step();
-        // As `docs/desks.md` says: a change of a desk's port does, or of a host's stream of commands.
+        // As `docs/desks.md` says: a change of a host's stream of commands does, and a desk's new deadline does not.
         let ends_control = match ending {
-            Ending::Reload(entry) => match self.files.names {
-                ["desk", _] => OWNERS[entry] != FAR_END,
-                _ => OWNERS[entry] == FAR_END,
-            },
+            Ending::Reload(entry) => self.files.names[0] == "desk" && OWNERS[entry] == HOST,
             Ending::Release => true,
         };
         let is_hosts = matches!(ending, Ending::Reload(entry) if OWNERS[entry] == HOST);
@@ -249,7 +247,7 @@ impl Run {
         records.counted = [far_end.lost + far_end.undelivered + far_end.unreachable, far_end.late];
         crane::read_log(&self.ends[FAR_END].1, records);
         records.judge()?;
-        records.judge_totals([host.peer_received, host.peer_lost, host.unconfirmed])
+        records.judge_totals([Adapter::Framed.handed_over(&host), host.peer_lost, host.unconfirmed])
     }
 }
 

@@ -6,6 +6,7 @@ mod control;
 mod counts;
 mod delays;
 mod desks;
+mod edits;
 mod endings;
 mod following;
 mod forwarding;
@@ -13,6 +14,7 @@ mod listen;
 mod openapi;
 mod players;
 mod refusals;
+mod rights;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
