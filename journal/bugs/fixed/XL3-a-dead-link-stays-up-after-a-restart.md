@@ -8,7 +8,8 @@ Found by the outside test of clients (a model), on real processes.
 
 **Cause.** The link was reported only within an epoch, and the outage kept the next one from beginning.
 
-**Fix.** A stream keeps a note while its last word is `LinkUp`, and its successor finds that. If it has no epoch and its peer is not heard for a second, it says `LinkDown`. A stream that was never up says nothing, so a start is as quiet as before.
+**Fix.** A stream leaves a note once it has said `LinkUp`, and its successors find that. If it has no epoch and its peer is not heard for a second, it says `LinkDown`. A stream that was never up says nothing, so a start is as quiet as before.
+The first try erased the note at `LinkDown`. A program then missed that word in one of five runs with stops, probably because its service had ended just after it.
 
 **Cost.** The file of notes outlasts a clean stop, with 64 bytes for each stream. A peer that stops for over a second now gets a `link_down` line.
 

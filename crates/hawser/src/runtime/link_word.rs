@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use hawser_proto::{ConnectionEvent, Contact, Epoch, Seq, Time, TimeDelta};
 
-use super::{NoteKind, Notebook};
+use super::{Note, NoteKind, Notebook};
 use crate::config::{PeerSettings, StreamSettings};
 
 /// A restart or a reload of either end is over by then.
@@ -15,9 +15,11 @@ const TOLD_AFTER: TimeDelta = TimeDelta::from_secs(1);
 
 /// That of one stream.
 pub(super) struct LinkWord {
-    /// It has a note while the word is `LinkUp`. A switchboard's streams have none, since that speaks for them.
+    /// It has a note once any stream of this name has said `LinkUp`. That stays, since a stop or a crash may swallow a
+    /// `LinkDown`. A switchboard's streams have none, since that speaks for them.
     notebook: Option<Notebook>,
     has_epoch: Cell<bool>,
+    is_down: Cell<bool>,
 }
 
 /// For how long a peer has not been heard.
@@ -27,30 +29,38 @@ pub(super) struct Outage(Option<Time>);
 impl LinkWord {
     pub fn new(peer: &PeerSettings, stream: &StreamSettings) -> Self {
         let notebook = stream.switched.is_none().then(|| Notebook::of(peer, stream).part("link"));
-        Self { notebook, has_epoch: false.into() }
+        Self { notebook, has_epoch: false.into(), is_down: false.into() }
     }
 
     /// Call it for each event of the stream, with whether its application gets that.
     pub fn follow(&self, event: ConnectionEvent, is_told: bool) {
-        match (event, &self.notebook) {
-            (ConnectionEvent::NewEpoch(_), _) => self.has_epoch.set(true),
-            (ConnectionEvent::EpochEnded { .. }, _) => self.has_epoch.set(false),
-            (ConnectionEvent::LinkUp | ConnectionEvent::LinkDown, Some(notebook)) if is_told => {
-                notebook.take(NoteKind::Unread);
+        self.is_down.set(match event {
+            _ if !is_told => false,
+            ConnectionEvent::LinkDown => true,
+            ConnectionEvent::LinkUp => false,
+            _ => self.is_down.get(),
+        });
+        match event {
+            ConnectionEvent::NewEpoch(_) => self.has_epoch.set(true),
+            ConnectionEvent::EpochEnded { .. } => self.has_epoch.set(false),
+            ConnectionEvent::LinkUp if !self.was_ever_up() => {
                 // Those of streams that are gone for good must leave room for the notes of numbers.
-                if event == ConnectionEvent::LinkUp && notebook.has_room_to_spare() {
-                    let note = notebook.write(NoteKind::Unread, Epoch(0), Seq(0)..Seq(0));
-                    note.into_iter().for_each(super::Note::keep);
-                }
+                let notebook = self.notebook.iter().filter(|it| it.has_room_to_spare());
+                let write = |it: &Notebook| it.write(NoteKind::Unread, Epoch(0), Seq(0)..Seq(0));
+                notebook.filter_map(write).for_each(Note::keep);
             }
             _ => {}
         }
     }
 
     /// In an outage: whether the application must now be told `LinkDown`.
-    pub fn take_debt(&self) -> bool {
-        let notebook = self.notebook.as_ref().filter(|_| !self.has_epoch.get());
-        notebook.is_some_and(|it| !it.take(NoteKind::Unread).is_empty())
+    pub fn may_mislead(&self) -> bool {
+        !self.has_epoch.get() && !self.is_down.get() && self.was_ever_up()
+    }
+
+    fn was_ever_up(&self) -> bool {
+        let note = self.notebook.as_ref().and_then(|it| it.take(NoteKind::Unread).pop());
+        note.map(Note::keep).is_some()
     }
 }
 

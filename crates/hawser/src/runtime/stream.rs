@@ -351,10 +351,10 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Tells the streams that have no epoch of an outage, if their applications believe that the link is up.
+    /// Tells the streams that have no epoch of an outage, if their applications may believe that the link is up.
     pub fn tell_outage(mut self) {
         for (_, stream) in self.streams {
-            if stream.closing.is_none() && !stream.is_hidden() && stream.link_word.take_debt() {
+            if stream.closing.is_none() && !stream.is_hidden() && stream.link_word.may_mislead() {
                 self.put(stream, Event::Connection(ConnectionEvent::LinkDown));
             }
         }
