@@ -40,8 +40,8 @@ fn a_framed_reader_hears_that_the_link_is_down_although_it_has_no_epoch() {
         let await_frame = |is_wanted: fn(Body<'_>) -> bool| {
             let mut buffer = [0; 2_048];
             eventually("it has its frame", || {
-                let len = reader.recv(&mut buffer).unwrap();
-                is_wanted(Frame::parse(&buffer[..len]).unwrap().body)
+                let len = reader.recv(&mut buffer);
+                len.is_ok_and(|len| is_wanted(Frame::parse(&buffer[..len]).unwrap().body))
             });
         };
         await_frame(|it| matches!(it, Body::LinkUp));
