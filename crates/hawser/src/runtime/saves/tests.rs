@@ -53,7 +53,7 @@ impl Console {
             let name = format!("crane-{id}");
             let peer = PeerBuilder::new(&name, Role::Initiator, id, &own, other.public());
             let mut peer = peer.path(PathBuilder::connect("fibre", address)).build().unwrap();
-            peer.file = Some(directory.path().join(name).into());
+            peer.file = Some(directory.path().join(name));
             peer
         };
         let peers = Vec::from_iter((1..=cranes).map(peer));
