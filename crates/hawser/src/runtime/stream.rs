@@ -13,6 +13,7 @@ use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::hidden::Hidden;
 use super::last_place::LastPlace;
+use super::link_word::LinkWord;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
 use super::tail::Tail;
@@ -73,6 +74,7 @@ pub(super) struct Stream {
     /// At a crane: its adapter has the stream of another connection.
     pub hidden: Cell<Option<Hidden>>,
     pub tail: Tail,
+    pub link_word: LinkWord,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -125,6 +127,7 @@ impl Stream {
         if now - if self.is_switched { TimeDelta::ZERO } else { overdue } < self.look_at.get() {
             let undelivered = adapters.all[self.adapter].undelivered(self.key);
             undelivered.into_iter().for_each(|it| connection.set_undelivered(it));
+            self.tail.settle(undelivered);
         } else {
             self.look_at.set(now + LOOK_EVERY);
             adapters.all[self.adapter].flush();
@@ -164,10 +167,11 @@ impl Stream {
         if let Some(epoch) = self.epoch.get()
             && let Some(Counted::First(first)) = connection.poll_count(epoch)
             && let Some((last, end)) = self.last_place.advance(epoch, first)
-            && let Some(numbers) = self.tail.take_unreported(last, end)
         {
-            adapters.all[self.adapter].flush();
-            adapters.all[self.adapter].handle_lost_after_end(self.key, last, numbers);
+            for numbers in self.tail.take_unreported(last, end) {
+                adapters.all[self.adapter].flush();
+                adapters.all[self.adapter].handle_lost_after_end(self.key, last, numbers);
+            }
         }
     }
 
@@ -200,7 +204,11 @@ impl Stream {
     /// The adapter must have had all events of its latest epoch.
     pub fn tell_checked(&self, connection: &Connection, adapters: &mut Adapters, now: Time) {
         if let Some(checked) = self.epoch.get().and_then(|it| connection.checked(now, it)) {
-            adapters.all[self.adapter].note_checked(self.key, checked);
+            let adapter = &mut adapters.all[self.adapter];
+            // The adapter is about to forget its notes of these numbers.
+            self.tail.close_gaps(checked.next);
+            self.tail.settle(adapter.undelivered(self.key));
+            adapter.note_checked(self.key, checked);
         }
     }
 
@@ -317,7 +325,7 @@ impl<'a> Dispatcher<'a> {
     pub fn report_earlier_ends(&mut self, connection: &mut Connection) {
         while let Some((epoch, next)) = connection.poll_earlier_end() {
             for (_, stream) in self.streams {
-                if let Some(numbers) = stream.tail.take_unreported(epoch, next) {
+                for numbers in stream.tail.take_unreported(epoch, next) {
                     self.flush();
                     self.adapters.all[stream.adapter]
                         .handle_lost_after_end(stream.key, epoch, numbers);
@@ -340,6 +348,15 @@ impl<'a> Dispatcher<'a> {
             let Some((id, event)) = next else { return };
             last = last.or_else(|| self.streams.iter().map(|it| it.1).find(|it| it.id == id));
             last.into_iter().for_each(|stream| self.put(stream, event.clone()));
+        }
+    }
+
+    /// Tells the streams that have no epoch of an outage, if their applications may believe that the link is up.
+    pub fn tell_outage(mut self) {
+        for (_, stream) in self.streams {
+            if stream.closing.is_none() && !stream.is_hidden() && stream.link_word.may_mislead() {
+                self.put(stream, Event::Connection(ConnectionEvent::LinkDown));
+            }
         }
     }
 
@@ -464,11 +481,14 @@ impl<'a> Dispatcher<'a> {
     fn put(&mut self, stream: &Stream, event: Event<'_>) {
         if let Event::Connection(event) = event {
             stream.meter.note(event);
+            stream.link_word.follow(event, !stream.is_hidden());
         }
         if stream.hides(&event) {
             return;
         }
-        if self.unflushed != Some(stream.adapter) {
+        // The tail's note ends with its epoch, so nothing may be left in a batch.
+        let is_end = matches!(event, Event::Connection(ConnectionEvent::EpochEnded { .. }));
+        if self.unflushed != Some(stream.adapter) || is_end {
             self.flush();
         }
         if let (Event::Delivered { .. }, Some(origin)) = (&event, stream.origin.get()) {
