@@ -12,3 +12,5 @@ Both seeds pass since [the line goes by the usual share of a core](../../decisio
 
 **The lower share is no chance.** On 24 seeds, that scenario has 50% in time at 73dcd05f, 16% at 691369fd, and 23% now. Three connections share two very slow relays, and each has a large upload of low priority.
 A relay now [refuses a whole connection](../../decisions/a-relay-sheds-nothing.md) but for its urgent streams, so the video goes with the upload. One trace shows it refusing again and again, and 73dcd05f once. The scenario of 920423 has 80 to 81% with all three.
+
+[Its script](../../../tests/open-bugs/misses/og11-a-slow-relay-refuses-video-with-its-upload.py) is expected to fail.

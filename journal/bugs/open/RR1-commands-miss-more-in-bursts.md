@@ -6,3 +6,5 @@ Status: open; not traced
 That is about 31 of 240,000 for 4, on one seed each. They keep the 99.9%, each loss has its number, and they take 9% fewer bytes.
 
 **Probable cause.** [Repeats that ride with later commands](../../decisions/riding-repeats.md), which send fewer packets into a burst.
+
+[Its script](../../../tests/open-bugs/misses/rr1-commands-miss-more-in-bursts.py) is expected to fail.

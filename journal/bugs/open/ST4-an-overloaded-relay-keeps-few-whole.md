@@ -10,7 +10,7 @@ Found by the outside test under faults and load (a model).
 
 **Fix.** [It only refuses, and senders keep their rate.](../../decisions/a-relay-sheds-nothing.md) A core whose speed changes by a quarter now keeps 0.6 to 0.8 of its capacity whole.
 
-**Test.** `a_relays_queues_never_slow_the_sources_if_it_ends_each_itself`, and `relay_overload`.
+**Test.** `a_relays_queues_never_slow_the_sources_if_it_ends_each_itself`, and `relay_overload`. [Its script](../../../tests/open-bugs/stress/st4-an-overloaded-relay-keeps-few-whole.py) is expected to fail.
 
 ## What users still see
 

@@ -11,3 +11,5 @@ Found by the outside test of desks (a model), on real processes.
 **What was weighed.** Nothing was built. The crane could count a grant in the age that it tells. But a console asks for that only after the challenge has changed, so each assignment would have to change it, and void all offers. And the crane does not know yet whether a take keeps the driver, so `take --taken` would fail for each crane that gets a desk meanwhile. That needs a second age in the handshake.
 
 **What would fix it.** One revision at the crane, which every command raises and names.
+
+[Its script](../../../tests/open-bugs/drives/xd5-a-held-take-or-release-undoes-a-later-assignment.py) is expected to fail.

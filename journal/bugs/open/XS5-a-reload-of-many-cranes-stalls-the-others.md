@@ -11,4 +11,6 @@ Found by the outside test of limits (a model), on real processes. It costs time,
 **Not tried.** Slices of that call alone would lengthen each crane's absence. Batches that close and start in turn would mend it. But old and new peers then run side by side, and two cranes may have swapped a port or a `frame_id`.
 Each batch with a dead crane also takes a second, while a later batch's revoked key goes on working. It needs a plan of which peers must go together.
 
-**Test.** None yet. Reload few cranes at a time, or remove `takeover_after` meanwhile.
+**Remedy.** Reload few cranes at a time, or remove `takeover_after` meanwhile.
+
+[Its script](../../../tests/open-bugs/scale/xs5-a-reload-of-many-cranes-stalls-the-others.py) is expected to fail.

@@ -1,6 +1,6 @@
 # H27. A desk that restarts can leave its player with an old picture
 
-Status: fixed, but for a limit that is not proved
+Status: open for a desk that loses both its disk and its memory
 
 **How it showed.** A desk with `rtp = true` joins its cranes into one RTP source, because a browser behind MediaMTX ignored a new source in 32 of 32 changes.
 That state was only in memory. After a restart of the desk the source jumped, so a player kept its last picture, which could be another crane's.
@@ -26,4 +26,4 @@ Another attempt was to go on from the highest number in the player's RTCP report
 
 **The default.** Three fixes have failed, and the case needs a desk that loses disk and memory under a running ffmpeg. So a start with no saved source now logs that its players must be restarted. `a_desk_that_has_lost_its_disk_and_its_memory_sends_from_the_same_port` demands that line.
 
-[The manual](../../../docs/limits.md#wrong-answers) lists it.
+[The manual](../../../docs/limits.md#known-issues) lists it.

@@ -1,6 +1,6 @@
 # VH10. A Fast Open cookie from before the upgrade still carries an old write
 
-Status: a limit
+Status: open; one attempt has failed, and nothing proves that no fix exists
 
 **Found by** the outside test of the fixes of control, tunnels and fleets (a model).
 
@@ -17,4 +17,4 @@ But a fresh client with `TCP_QUICKACK` off sent the same two packets, with the s
 
 It also needs a server with Fast Open, which is not Linux's default.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The manual](../../../docs/limits.md#known-issues) lists it.

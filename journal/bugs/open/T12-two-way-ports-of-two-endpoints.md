@@ -1,9 +1,9 @@
 # T12. A two-way reply reaches a client of another endpoint on the host
 
-Status: a limit
+Status: open for endpoints that share no `/dev/shm`
 
-**Proof.** A reply names its client only by an address and a port. The kernel keeps a port from other processes only while a socket has it, and sockets close with their process. Two endpoints that share no file share
-only the kernel. So the one that lives on cannot tell a port that the other has just left from one that was never used. It must use such ports, or serve nobody.
+**Why it was taken for a limit.** A reply names its client only by an address and a port. The kernel keeps a port from other processes only while a socket has it, and sockets close with their process. Two endpoints that share no file share
+only the kernel. So the one that lives on cannot tell a port that the other has just left from one that was never used. It must use such ports, or serve nobody. That is no proof, since such endpoints still share abstract sockets.
 
 **The default.** Endpoints of one user and one `RuntimeDirectory` share a table of ports, as the package's units do. A socket stays bound for its two minutes while its process lives, with no bound of 512 any more.
 Sockets [close a few at a time](../../decisions/two-way-clients.md), which ends the stall. The expected failure asked for the impossible, and has been deleted.
@@ -17,7 +17,7 @@ They do share abstract sockets, so each could claim blocks of ports there, as O2
 ## Up to 0.2.0
 
 **How it showed.** A black-box test found it, on real processes. Two endpoints of one host forwarded to one server, each with its own `RUNTIME_DIRECTORY`. The console of one restarted while the server was answering.
-Clients of the other got 9, 10 and 5 wrong replies among 1,000. [O2](O2-two-way-ports-after-a-boot.md) had noted the case, by reading.
+Clients of the other got 9, 10 and 5 wrong replies among 1,000. [O2](../limits/O2-two-way-ports-after-a-boot.md) had noted the case, by reading.
 
 **Cause.** A forgotten flow's socket was closed, so the kernel gave its port to anybody. The quarantine was only in a table that the other process did not have.
 
