@@ -30,7 +30,7 @@ pub struct Desk<H> {
     hosts: BTreeMap<H, Link>,
     /// What its file calls each host. A reload can give a name another connection.
     names: BTreeMap<H, String>,
-    /// The last host that has served its assignment, and the crane's stay there.
+    /// The last host that has served it, and the crane's stay there.
     served_by: Option<(String, Option<Stay>)>,
     /// Each grant whose commands a crane may still deliver, and since when it has written none. The grant of an earlier
     /// process is not known.
@@ -220,10 +220,8 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     fn stay_in(&self, terms: &Terms) -> Option<Stay> {
-        terms
-            .stay
-            .filter(|it| self.assignment().is_some_and(|own| own.grant == it.0))
-            .map(|it| it.1)
+        let own = self.assignment().or(self.holding.leaving.as_ref())?;
+        terms.stay.filter(|it| it.0 == own.grant).map(|it| it.1)
     }
 
     fn may_obey(&self, host: H, verb: Verb, date: Date, may_end_drive: bool) -> bool {
@@ -303,7 +301,7 @@ impl<H: Copy + Ord> Desk<H> {
         let leaving = Some(own).filter(|it| it.mode == Mode::Control);
         let was_released = cause == Cause::Released;
         self.holding = Holding { leaving, was_released, ..Holding::default() };
-        (self.route, self.served_by, self.cause) = (None, None, cause);
+        (self.route, self.cause) = (None, cause);
     }
 
     /// Call it at each report of a host's link, which begins each session too. A grant that is not confirmed yet waits for
@@ -357,6 +355,7 @@ impl<H: Copy + Ord> Desk<H> {
         Claim {
             number: self.told.2,
             seen: unsettled.map_or(ticket, |it| it - 1),
+            holds_back: unsettled,
             wants_reply: seen != self.told.2,
             holding: self.holding.clone(),
             is_here: route.is_some(),

@@ -164,11 +164,13 @@ pub struct Claim {
     pub(crate) number: u64,
     /// The ticket of the last offer that has come. It stays before a release while a crane may still deliver a command.
     pub(crate) seen: u64,
+    /// The ticket of that release.
+    pub(crate) holds_back: Option<u64>,
     pub(crate) wants_reply: bool,
     pub(crate) holding: Holding,
     /// The reader's service is the one that it has taken.
     pub(crate) is_here: bool,
-    /// The reader was the last to serve its assignment.
+    /// The reader was the last to serve its assignment, or the one that it is leaving.
     pub(crate) was_here: bool,
     /// Its send streams have their epochs of that service, or need none.
     pub(crate) is_ready: bool,

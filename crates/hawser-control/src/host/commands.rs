@@ -7,6 +7,7 @@ use hawser_wire::{Group, PublicKey, Time, TimeDelta};
 
 use super::cranes::Driver;
 use super::desks::Desk;
+use super::releases::Pending;
 use super::service::{Service, Step};
 use super::{Effect, Host};
 use crate::note::Verb;
@@ -101,7 +102,7 @@ pub(super) struct Command {
     /// A release has ended a grant before the desk has judged it.
     pub has_acted: bool,
     /// The same assignment was given again meanwhile. Each of these goes on as a repeat, since this one's date is on its way.
-    repeats: Vec<(CommandId, (Date, Time))>,
+    repeats: Vec<(CommandId, (Date, Time), Option<String>)>,
 }
 
 impl Desk {
@@ -181,16 +182,16 @@ impl Host {
                 && (it.assignment.crane, it.assignment.mode, &it.assignment.operator)
                     == (to, mode, &operator)
         });
+        let awaits_desk = desk.command.as_ref().is_some_and(|it| it.verb == Verb::Assign);
         let name = crane.name.clone();
         self.desk(number).commanded.advance(date);
-        self.desk(number).release = None;
         if controls {
             self.crane(to).commanded.advance(date);
         }
         outbid.into_iter().for_each(|it| self.end_drive(it, Cause::Displaced));
-        if is_under_way {
-            let command = self.desk(number).command.iter_mut();
-            command.for_each(|it| it.repeats.push((id, (date, fails_at))));
+        if is_under_way || (is_repeat && awaits_desk) {
+            let command = self.desk(number).command.as_mut().expect("it is under way");
+            command.repeats.push((id, (date, fails_at), operator));
         } else if is_repeat {
             self.repeat(number, id, (date, fails_at), operator);
         } else {
@@ -224,6 +225,7 @@ impl Host {
         operator: Option<String>,
     ) {
         let &Assignment { crane, grant, .. } = self.assignment(number).expect("it is repeated");
+        self.desk(number).release = None;
         self.request(crane, Request::Repeat, number, grant);
         self.start(number, id, Verb::Repeat, times, true).operator = operator;
     }
@@ -329,7 +331,13 @@ impl Host {
     }
 
     pub(super) fn finish(&mut self, number: u16, outcome: Result<(), Refusal>) {
-        let Some(Command { ids, repeats, .. }) = self.desk(number).command.take() else { return };
+        let desk = self.desk(number);
+        let Some(Command { ids, repeats, verb, .. }) = desk.command.take() else { return };
+        // An assignment that has failed may not have reached the desk, so an earlier release goes on.
+        if verb == Verb::Assign {
+            let release = desk.release.filter(|_| outcome.is_err());
+            desk.release = release.map(|it| Pending { ticket: desk.ticket + 1, ..it });
+        }
         let unrepeated = outcome.and(Err(Refusal::Ended(Cause::Unconfirmed)));
         let all = ids.into_iter().map(|it| (it, outcome));
         let all = all.chain(repeats.into_iter().map(|it| (it.0, unrepeated)));
@@ -341,10 +349,9 @@ impl Host {
         let command = self.desk(number).command.as_mut();
         let repeats = command.map(|it| std::mem::take(&mut it.repeats)).unwrap_or_default();
         self.finish(number, Ok(()));
-        let operator = self.assignment(number).and_then(|it| it.operator.clone());
         repeats
             .into_iter()
-            .for_each(|(id, times)| self.repeat(number, id, times, operator.clone()));
+            .for_each(|(id, times, operator)| self.repeat(number, id, times, operator));
     }
 
     pub(super) fn expire(&mut self, now: Time, number: u16) {

@@ -147,13 +147,18 @@ impl Host {
     pub fn add_desk(&mut self, number: u16, may_control: bool, direct: Option<u32>) {
         let desk = self.desks.entry(number).or_default();
         (desk.may_control, desk.direct) = (may_control, direct);
+        if let Some(release) = self.parked.remove(&number) {
+            desk.release = Some(Pending { ticket: desk.ticket + 1, ..release });
+            self.publish(number);
+        }
         self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
     }
 
     /// The desk has left the host's file.
     pub fn remove_desk(&mut self, number: u16) {
         self.end_desk_session(number);
-        self.desks.remove(&number);
+        let release = self.desks.remove(&number).and_then(|it| it.release);
+        self.parked.extend(release.filter(|_| self.is_loading).map(|it| (number, it)));
         self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
     }
 
@@ -194,7 +199,8 @@ impl Host {
         }
         desk.commanded.advance(date);
         let wants_reply = claim.wants_reply;
-        desk.release.take_if(|it| claim.seen >= it.ticket);
+        let is_offered = desk.command.as_ref().is_none_or(|it| it.verb == note::Verb::Release);
+        desk.release.take_if(|it| is_offered && claim.seen >= it.ticket);
         (desk.claim, desk.freed) = (Some(claim), None);
         self.follow(now, number);
         if wants_reply {
@@ -313,8 +319,7 @@ impl Host {
     /// Call it after each change of a desk.
     pub(super) fn publish(&mut self, number: u16) {
         let desk = &self.desks[&number];
-        let last_served = desk.claim.iter().filter(|it| it.was_here);
-        let last_served = last_served.flat_map(|it| &it.holding.assignment).next();
+        let last_served = desk.named().next().filter(|_| desk.claim.iter().any(|it| it.was_here));
         let held = self.assignment(number).or(last_served);
         let terms = desk.new_terms(held.and_then(|it| Some((it.grant, self.stay_of(it)?))));
         let desk = self.desk(number);

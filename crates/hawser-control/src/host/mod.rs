@@ -22,6 +22,7 @@ pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Direct, Refusal};
 use self::cranes::Crane;
 use self::desks::Desk;
 pub use self::desks::Listing;
+use self::releases::Pending;
 pub use self::releases::Release;
 use crate::{Assignment, Cause};
 
@@ -30,6 +31,8 @@ use crate::{Assignment, Cause};
 pub struct Host {
     cranes: BTreeMap<u16, Crane>,
     desks: BTreeMap<u16, Desk>,
+    /// The releases of the desks that a reload has removed, and may add again.
+    parked: BTreeMap<u16, Pending>,
     last_grant: Grant,
     /// The number of the last question to any crane.
     last_question: u64,
@@ -70,11 +73,13 @@ pub enum Effect {
 impl Host {
     /// Its grants count up from `seed`, which must be far from those of all other hosts and runs. It begins as loading.
     pub fn new(seed: u64) -> Self {
-        let (cranes, desks, last_question, has_started, is_stopping, effects) = Default::default();
+        let (cranes, desks, parked, last_question, has_started, is_stopping, effects) =
+            Default::default();
         let (last_grant, is_loading) = (seed, true);
         Self {
             cranes,
             desks,
+            parked,
             last_grant,
             last_question,
             has_started,
@@ -92,6 +97,7 @@ impl Host {
     /// Whether it is adding and removing its peers, as in a start or a reload.
     pub fn set_loading(&mut self, is_loading: bool) {
         (self.is_loading, self.has_started) = (is_loading, self.has_started || !is_loading);
+        self.parked.clear();
         Vec::from_iter(self.cranes.keys().copied())
             .into_iter()
             .for_each(|it| self.check_driver(it));

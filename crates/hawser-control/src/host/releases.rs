@@ -118,13 +118,16 @@ impl Host {
 
     /// Ends a release whose time is over.
     pub(super) fn expire_release(&mut self, number: u16) {
-        let is_ending = self.ends(number).next().is_some();
-        let outcome = if !is_ending && !self.desks[&number].is_heard {
-            Err(Refusal::DeskUnheard)
-        } else if !is_ending && self.is_unaware(number) && self.has_witnessed(number) {
+        let desk = &self.desks[&number];
+        let ticket = desk.command.as_ref().and_then(|it| it.ticket);
+        let has_it = ticket.and_then(|it| desk.claim_since(it)).is_some()
+            || desk.claim.iter().any(|it| it.holds_back == ticket);
+        let outcome = if (desk.is_heard && has_it) || self.ends(number).next().is_some() {
+            Err(Refusal::Ended(Cause::Unconfirmed))
+        } else if self.is_unaware(number) && self.has_witnessed(number) {
             Ok(())
         } else {
-            Err(Refusal::Ended(Cause::Unconfirmed))
+            Err(Refusal::DeskUnheard)
         };
         self.finish(number, outcome);
     }

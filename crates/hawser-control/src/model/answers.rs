@@ -65,6 +65,8 @@ fn a_desk_that_hears_nothing_is_released_on_the_word_of_its_crane() {
             assert!(story.command(0, 0, None));
             assert_eq!(story.0.cranes[0].record.driver(), None);
         }
+        assert!(!story.command(1, 0, None));
+        assert_eq!(story.0.counts.1, Some(Err(Refusal::DeskUnheard)), "as if it were cut off");
         story.cut_from_crane(0);
         assert!(!story.command(0, 0, None));
         assert!(!story.drives_after(&[]));
@@ -234,6 +236,43 @@ fn a_repeat_keeps_its_grant_at_a_host_that_has_yet_to_hear_of_it() {
             story.0.conclude();
             assert_eq!((story.0.heal(), story.0.counts.1), (None, Some(Ok(()))));
             assert_eq!(story.0.desks[0].assignment(), before.as_ref(), "{direct} {wire:?}");
+        }
+    }
+}
+
+#[test]
+fn an_assignment_that_is_given_again_at_any_step_is_confirmed_each_time() {
+    for direct in ROUTES {
+        for steps in 0..40 {
+            let mut world = World::new(1, (1, direct), false);
+            let to = Some((0, Control));
+            let command =
+                Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false };
+            (0..2).for_each(|_| world.act(command));
+            for _ in 0..steps {
+                world.next_delivery(0).into_iter().for_each(|it| world.act(it));
+            }
+            world.act(command);
+            assert_eq!((world.heal(), world.counts.0.0), (None, 3), "{direct} {steps}");
+        }
+    }
+}
+
+/// An assignment that never reaches the desk comes in between, or a reload that starts the desk's connection anew.
+#[test]
+fn a_release_that_has_failed_waits_for_the_desk_through_all_that_does_not_reach_it() {
+    for direct in ROUTES {
+        for reloads in [false, true] {
+            let mut story = Story(World::new(2, (1, direct), true), Vec::new());
+            story.fail(Fault::Session { crane: 1, host: 1, start: Taken });
+            story.cut_from_desk(1);
+            assert!(!story.command(1, 0, None));
+            match reloads {
+                true => story.0.reconnect_by_reload(1, 0),
+                false => assert_eq!(story.give(1, Some((1, Watch)), [0, 0]), None),
+            }
+            story.fail(Fault::TimePasses);
+            assert!(!story.drives_after(&[]), "{direct} {reloads}");
         }
     }
 }

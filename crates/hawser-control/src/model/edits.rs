@@ -73,3 +73,16 @@ fn a_desk_waits_for_no_crane_of_a_host_that_has_left_its_file() {
         assert_eq!(desk.assignment().is_some(), keeps_it, "{host} {is_back}");
     }
 }
+
+#[test]
+fn a_release_waits_for_no_word_of_a_dead_crane_that_has_left_its_hosts_file() {
+    for direct in ROUTES {
+        for restarts in [false, true] {
+            let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+            story.cut_from_crane(0);
+            assert!(!story.command(0, 0, None));
+            story.drop_crane(0, restarts);
+            assert!(story.command(0, 0, None) && story.command(1, 0, None), "{direct} {restarts}");
+        }
+    }
+}

@@ -404,6 +404,17 @@ impl World {
         self.conclude();
     }
 
+    /// A host's reload starts its connection to a desk anew.
+    pub fn reconnect_by_reload(&mut self, host: usize, desk: u16) {
+        let rules = &mut self.hosts[host].rules;
+        rules.set_loading(true);
+        rules.remove_desk(desk);
+        rules.add_desk(desk, true, Some(0));
+        rules.set_loading(false);
+        *self.link(host, desk) = ToDesk { is_broken: true, ..ToDesk::default() };
+        self.conclude();
+    }
+
     fn link(&mut self, host: usize, desk: u16) -> &mut ToDesk {
         &mut self.hosts[host].desks[usize::from(desk)]
     }
