@@ -140,3 +140,20 @@ fn the_list_of_a_run_that_is_killed_at_its_end_is_deployed_by_the_next() {
     office.succeeds("roll_out");
     assert!(office.has_its_file(RELAY) && office.units("crane-0002").is_empty());
 }
+
+/// The new program writes keys that the old hosts refuse.
+#[test]
+fn the_old_side_of_an_upgrade_gets_its_files_from_the_old_program() {
+    let office = Office::new();
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let steps = changelog.split_once("### Upgrading from 0.3.0").unwrap().1;
+    let block_with =
+        |words: &str| steps.split("```").find(|it| it.contains(words)).unwrap()[2..].to_owned();
+    let functions = block_with("old() {") + &block_with("divide() {");
+    let before = office.0.read("fleet/centres/north/a.toml");
+    office.0.write("old", "#!/bin/sh\necho \"$@\" >>told\n");
+    office.succeeds(&format!("chmod +x old; OLD_HAWSER=$PWD/old\n{functions}\ndivide 1"));
+    assert!(office.0.read("fleet/centres/north/a.toml") == before);
+    assert_eq!(office.0.read("told"), "fleet inventory.toml --out fleet --except 1\n");
+    assert!(!office.0.path("v4/fleet/cranes/crane-0002.toml").exists());
+}
