@@ -12,4 +12,4 @@ Found by the outside test of troubles from the field (a model).
 
 **Cost.** A file with no CRL now costs one check of a signature for each authority too.
 
-**Test.** `a_large_bundle_costs_a_few_checks_for_each_authority` counts the checks, and failed with the old search put back. The script holds.
+**Test.** `a_large_bundle_costs_a_few_checks_for_each_authority` counts the checks, and failed with 441 when every key was tried. The script holds.
