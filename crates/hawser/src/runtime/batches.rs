@@ -18,16 +18,31 @@ const TRIES: u32 = 3;
 /// A crane's name, and its error.
 pub type Outcome<E> = (String, Option<E>);
 
-/// Gives each crane's last outcome to `report`, as soon as it is known. `command` may leave cranes out.
+/// Why a try has failed.
+pub trait Failure: Send {
+    /// Whether the command may have had its effect all the same.
+    fn may_have_acted(&self) -> bool;
+}
+
+/// One crane's part of a command.
+struct Task<'a, E> {
+    name: &'a str,
+    tries: u32,
+    /// The failure of an earlier try that may have acted. Only a success may hide it.
+    doubt: Option<E>,
+}
+
+/// Gives each crane's outcome to `report`, as soon as it is known. `command` may leave cranes out.
 /// Once it fails as a whole, so do all the cranes that still wait, each with its `failure`.
-pub fn run<E: Send, F: Send>(
+pub fn run<E: Failure, F: Send>(
     cranes: &[&str],
     command: impl Fn(&[&str]) -> Result<Vec<Outcome<E>>, F> + Sync,
-    failure: impl Fn(&str, &F) -> Outcome<E>,
+    failure: impl Fn(&str, &F) -> E,
     mut report: impl FnMut(Outcome<E>),
 ) {
     let tries = if cranes.len() > BATCH { TRIES } else { 1 };
-    let mut waiting = VecDeque::from_iter(cranes.iter().map(|&name| (name, tries)));
+    let mut waiting =
+        VecDeque::from_iter(cranes.iter().map(|&name| Task { name, tries, doubt: None }));
     let (end, ended) = mpsc::channel();
     let (mut running, mut began, mut period) = (0, Instant::now(), Duration::ZERO);
     thread::scope(|scope| {
@@ -38,8 +53,8 @@ pub fn run<E: Send, F: Send>(
                 let batch = Vec::from_iter(waiting.drain(..waiting.len().min(BATCH)));
                 let (end, command) = (&end, &command);
                 scope.spawn(move || {
-                    let outcomes = command(&Vec::from_iter(batch.iter().map(|it| it.0)));
-                    end.send((batch, outcomes))
+                    let outcomes = command(&Vec::from_iter(batch.iter().map(|it| it.name)));
+                    end.send((batch, outcomes)).ok();
                 });
                 (running, began, period) = (running + 1, Instant::now(), NEXT_AFTER);
                 continue;
@@ -48,20 +63,37 @@ pub fn run<E: Send, F: Send>(
             if running == 0 {
                 period = period.min(began.elapsed() * 2);
             }
-            let outcomes = outcomes.unwrap_or_else(|error| {
-                for (name, _) in batch.iter().copied().chain(waiting.drain(..)) {
-                    report(failure(name, &error));
-                }
-                Vec::new()
-            });
-            for outcome in outcomes {
-                match batch.iter().find(|it| it.0 == outcome.0 && outcome.1.is_some()) {
-                    Some(&(name, tries @ 2..)) => waiting.push_back((name, tries - 1)),
-                    _ => report(outcome),
+            match outcomes {
+                Ok(outcomes) => settle(batch, outcomes, &mut waiting, &mut report),
+                Err(error) => {
+                    for Task { name, doubt, .. } in batch.into_iter().chain(waiting.drain(..)) {
+                        report((name.to_owned(), doubt.or_else(|| Some(failure(name, &error)))));
+                    }
                 }
             }
         }
     });
+}
+
+/// Reports each crane of a batch, or has it wait for its next try.
+fn settle<'a, E: Failure>(
+    batch: Vec<Task<'a, E>>,
+    mut outcomes: Vec<Outcome<E>>,
+    waiting: &mut VecDeque<Task<'a, E>>,
+    mut report: impl FnMut(Outcome<E>),
+) {
+    for Task { name, tries, doubt } in batch {
+        let outcome = outcomes.iter().position(|it| it.0 == name).map(|it| outcomes.remove(it).1);
+        match outcome {
+            Some(Some(error)) if tries > 1 => {
+                let doubt = doubt.or(Some(error).filter(E::may_have_acted));
+                waiting.push_back(Task { name, tries: tries - 1, doubt });
+            }
+            Some(Some(error)) => report((name.to_owned(), doubt.or(Some(error)))),
+            Some(None) => report((name.to_owned(), None)),
+            None => doubt.into_iter().for_each(|it| report((name.to_owned(), Some(it)))),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -73,8 +105,16 @@ mod tests {
 
     use super::*;
 
-    fn failure(name: &str, error: &io::Error) -> Outcome<String> {
-        (name.to_owned(), Some(error.to_string()))
+    const UNCONFIRMED: &str = "unconfirmed";
+
+    impl Failure for String {
+        fn may_have_acted(&self) -> bool {
+            self == UNCONFIRMED
+        }
+    }
+
+    fn failure(_: &str, error: &io::Error) -> String {
+        error.to_string()
     }
 
     /// Returns the batches, and the cranes that failed. `fails` gets a crane's number, and how often it was tried before.
@@ -108,6 +148,32 @@ mod tests {
         assert_eq!(play(BATCH, fails).1, ["3", "5"]);
     }
 
+    #[test]
+    fn only_a_success_hides_a_try_that_may_have_acted() {
+        let names = Vec::from_iter((0..=BATCH).map(|it| it.to_string()));
+        for (tries, wanted) in [
+            ([UNCONFIRMED, "refused", "refused"], Some(UNCONFIRMED)),
+            (["refused", UNCONFIRMED, "refused"], Some(UNCONFIRMED)),
+            ([UNCONFIRMED, "left out", ""], Some(UNCONFIRMED)),
+            ([UNCONFIRMED, "no endpoint", ""], Some(UNCONFIRMED)),
+            ([UNCONFIRMED, "done", ""], None),
+            (["refused"; 3], Some("refused")),
+        ] {
+            let (tries, mut outcomes) = (Mutex::new(tries.into_iter()), Vec::new());
+            let command = |batch: &[&str]| {
+                let next = batch.contains(&"0").then(|| tries.lock().next().unwrap());
+                match next.unwrap_or("left out") {
+                    "left out" => Ok(Vec::new()),
+                    "no endpoint" => Err(io::ErrorKind::NotFound.into()),
+                    word => Ok(vec![("0".to_owned(), (word != "done").then(|| word.to_owned()))]),
+                }
+            };
+            let names = Vec::from_iter(names.iter().map(String::as_str));
+            run(&names, command, failure, |it| outcomes.push(it));
+            assert_eq!(outcomes, [("0".to_owned(), wanted.map(str::to_owned))]);
+        }
+    }
+
     /// No batch ends before all have begun.
     #[test]
     fn cranes_that_are_away_do_not_hold_up_the_next_batch() {
@@ -134,7 +200,7 @@ mod tests {
             (Vec::from_iter((0..6 * BATCH).map(|it| it.to_string())), Duration::from_secs(1));
         let command = |batch: &[&str]| {
             thread::sleep(one_try);
-            Ok(batch.iter().map(|it| failure(it, &io::ErrorKind::TimedOut.into())).collect())
+            Ok(batch.iter().map(|&it| (it.to_owned(), Some(UNCONFIRMED.into()))).collect())
         };
         let (began, mut failed) = (Instant::now(), 0);
         run(&Vec::from_iter(names.iter().map(String::as_str)), command, failure, |_| failed += 1);

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use super::drain::SOME_UNHEARD;
 use super::remote::Remote;
-use crate::monitor::{self, Target};
+use crate::monitor::{self, Code, Problem, Target};
 use crate::{errln, outln};
 
 /// Once every crane has a console, the machine's other processes get this long to say that they
@@ -113,7 +113,7 @@ pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Resul
             unheard.lock().extend(others);
             Ok(outcomes)
         };
-        batches::run(names, take, failure, report);
+        batches::run(names, take, failure, |(name, it)| report((name, it.map(|it| it.message))));
     })?;
     let mut unheard = unheard.into_inner();
     if !unheard.is_empty() {
@@ -134,15 +134,17 @@ pub fn release(Release { cranes }: Release) -> anyhow::Result<ExitCode> {
         "has released",
         |process, listed, names, report| match process.set_in_control(listed, names, false) {
             Ok(errors) => names.iter().map(|&it| it.to_owned()).zip(errors).for_each(report),
-            Err(error) => names.iter().for_each(|name| report(failure(name, &error))),
+            Err(error) => names
+                .iter()
+                .for_each(|name| report((name.to_string(), Some(failure(name, &error).message)))),
         },
     )?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// The outcome for a crane whose endpoint has given none.
-fn failure(name: &str, error: &io::Error) -> Outcome {
-    (name.to_owned(), Some(format!("peer `{name}`: {error}")))
+fn failure(name: &str, error: &io::Error) -> Problem {
+    Problem::new(Code::Unconfirmed, format!("peer `{name}`: {error}"))
 }
 
 impl Cranes {

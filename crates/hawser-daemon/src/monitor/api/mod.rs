@@ -25,7 +25,7 @@ pub(super) use self::caller::Caller;
 pub(super) use self::cranes::{List, Outcomes, Release, Take};
 pub(crate) use self::desks::Assign;
 pub(super) use self::desks::{Desks, Unassign};
-pub(super) use self::problem::{Code, Problem};
+pub(crate) use self::problem::{Code, Problem};
 pub(crate) use self::process::{Reload, Reloads};
 use super::sampler::{SamplerHandle, Subject};
 use crate::incidents::History;

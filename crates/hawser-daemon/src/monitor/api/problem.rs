@@ -2,6 +2,7 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use hawser::runtime::batches::Failure;
 use hawser::{Error, HandoverError};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,12 @@ impl Problem {
 
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("it has no map")
+    }
+}
+
+impl Failure for Problem {
+    fn may_have_acted(&self) -> bool {
+        matches!(self.error, Code::Unconfirmed | Code::Unavailable)
     }
 }
 
