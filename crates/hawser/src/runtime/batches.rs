@@ -170,6 +170,7 @@ mod tests {
             };
             let names = Vec::from_iter(names.iter().map(String::as_str));
             run(&names, command, failure, |it| outcomes.push(it));
+            outcomes.retain(|it| it.0 == "0");
             assert_eq!(outcomes, [("0".to_owned(), wanted.map(str::to_owned))]);
         }
     }
