@@ -1,6 +1,7 @@
 //! Desks follow their crane from host to host with no command, and nothing but a command gives one control. Each test
 //! plays both routes.
 
+mod deaf;
 mod direct;
 mod edits;
 

@@ -134,12 +134,14 @@ impl Args {
         {
             errors.drain(..).for_each(|it| errln!("warning: {it}"));
         }
+        // Every host that hears a direct driver lists its crane, but only one can ask that.
+        let confirmers = outcomes.iter().filter(|it| it.0.is_ok());
+        let asked = Vec::from_iter(confirmers.flat_map(|it| it.1.cranes.controlled.clone()));
         for (outcome, Host { target, desks, .. }) in outcomes {
+            let is_free = desks[0].crane.as_ref().is_none_or(|it| asked.contains(it));
             match outcome {
                 Ok(state) => released = Some(state),
-                Err(error)
-                    if error.kind() == io::ErrorKind::NotConnected && desks[0].crane.is_none() =>
-                {
+                Err(error) if error.kind() == io::ErrorKind::NotConnected && is_free => {
                     unheard.push(format!("{target}: {error}"));
                 }
                 Err(error) => errors.push(format!("{target}: {error}")),
