@@ -303,8 +303,10 @@ fn a_hop_reports_unknown_fields_and_a_fifth_recoding_request_are_skipped() {
 
 #[test]
 fn an_unknown_intent_only_asks_who_is_in_control() {
-    let bytes = [&[0; 12][..], &[200], &[0; 12]].concat();
-    assert_eq!(Initiation::parse(&bytes).unwrap().request.intent, Intent::Watch);
+    for unknown in 9..16 {
+        let bytes = [&[0; 12][..], &[handshake::CONTROL_VERSION << 4 | unknown], &[0; 12]].concat();
+        assert_eq!(Initiation::parse(&bytes).unwrap().request.intent, Intent::Watch);
+    }
 }
 
 #[test]
