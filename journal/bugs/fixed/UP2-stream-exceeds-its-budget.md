@@ -23,7 +23,10 @@ Urgent streams and `copies` are exempt, as before.
 
 Those are means of 24 seeds. The two files were the ones that the bare limit made worse than the record, so the choice is fitted to them. The limit alone drops a good path's repairs as readily as a bad one's.
 
-**Cost.** The excess had bought messages. The 30 files with a budget miss 3.8% more than the record together, with 2.3% fewer bytes.
-With a budget of 1.5 and relays that stall in turn, 89% are on time where 96% were, for 28% fewer bytes. With 2.3 it is 98.9% for 99.7%. No budget is set by default.
+**Cost.** The excess had bought messages. The 30 files with a budget miss 4.4% more than the record together, with 2.3% fewer bytes.
+With a budget of 1.5 and relays that stall in turn, 89% are on time where 96% were, for 28% fewer bytes. With 2.3 it is 98.9% for 99.7%. Slow streams that overspent miss more too: at 20 messages a second and a budget of 3.5, 0.55% for 0.05%, with 4.3 bytes for 5.6. No budget is set by default.
 
-**Test.** `a_budget_is_kept_while_hosts_stall_again_and_again` allows 3%, in virtual time. The test on real processes is unchanged.
+**A fault of the first fix.** An outside test of it (a model) suspected bursts, and the simulator agreed: a camera of 5 frames a second missed 0.17% for 0.02%, well within its budget.
+A frame's credit was forgotten at the next tick, before its repairs had left. It now lasts for about a quarter of a second.
+
+**Test.** `a_budget_is_kept_while_hosts_stall_again_and_again` allows 3%, in virtual time. It was not run on the old code, but the old simulator spent 13 to 38% too much on such scenarios with a budget of 1.5. The test on real processes is unchanged.

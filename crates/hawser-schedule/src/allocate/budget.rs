@@ -105,7 +105,9 @@ impl Budget {
             // Spending less earns no credit: the budget is a rate, and not a quota.
             let most = self.source_rate * REPAY_SECONDS;
             self.debt = (self.debt + data + control - limit * messages).clamp(0.0, most);
-            self.avoidable_debt = avoidable_debt.clamp(0.0, most);
+            // But a burst's repairs leave some ticks after the messages that pay for them.
+            let credit = limit * self.message_rate * RATE_MEMORY.as_secs_f64();
+            self.avoidable_debt = avoidable_debt.clamp(-credit, most);
         }
     }
 
@@ -166,7 +168,8 @@ impl Budget {
         let ratio = self.ratio(limit);
         Allowance {
             ratio: (ratio - self.debt / REPAY_SECONDS / self.source_rate).max(whole_copies(ratio)),
-            overdrawn: self.debt > self.source_rate * OVERDRAWN_SECONDS,
+            overdrawn: self.debt > self.source_rate * MOST_DEBT_SECONDS
+                || self.owes_over(OVERDRAWN_SECONDS),
         }
     }
 }
