@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the outside test of a shift (a model).
+Found by the outside test of a shift (a model). The outside tests of direct drives and of the tools found the second cause too, as YD2 and YO1.
 
 **How it showed.** One crane got a second camera with `rtp`, or a camera got another deadline. The hosts' reload then made every driver a watcher, also at cranes whose files stayed the same.
 

@@ -73,6 +73,29 @@ fn a_dry_run_lists_each_effect_once_and_writes_nothing() {
     assert!(!fixture.path("other").exists());
 }
 
+/// A desk that gets the direct route goes on driving through its host until its next assignment.
+#[test]
+fn a_dry_run_hides_nothing_that_a_desk_would_notice() {
+    let direct = INVENTORY.replace("port_step = 10 }", "port_step = 10, route = 'direct' }");
+    let watching = INVENTORY.replacen("may = \"control\"", "may = 'watch'", 1);
+    for (before, (from, to), line) in [
+        (&*direct, VOICE, "a desk that drives it through a host loses control"),
+        (
+            INVENTORY,
+            ("\"video\",", "'video', delivery = 'unordered',"),
+            "a new epoch: desk-0001, desk-0002",
+        ),
+        (&watching, ("'watch'", "'control'"), "the desk can lose its crane: desk-0001"),
+    ] {
+        let fixture = Fixture::in_memory();
+        fixture.write("inventory.toml", before);
+        fixture.run("fleet inventory.toml --out fleet");
+        fixture.edit("inventory.toml", from, to);
+        let effects = fixture.run("fleet inventory.toml --out fleet --dry-run");
+        assert!(effects.contains(line), "{to}: {effects}");
+    }
+}
+
 #[test]
 fn a_crane_has_one_name_which_is_no_other_machines() {
     let fixture = fleet();

@@ -23,6 +23,8 @@ pub(super) struct Desk {
     /// It may drive directly, with tokens of this version.
     pub direct: Option<u32>,
     pub is_heard: bool,
+    /// If it is not heard, that may only be a stall.
+    pub is_expected: bool,
     /// Its last. It may be of an earlier session, and has then seen no ticket.
     pub claim: Option<Claim>,
     pub service: Option<Service>,
@@ -160,7 +162,7 @@ impl Host {
     /// The desk has stopped or restarted, or a reload has ended its connection.
     pub fn end_desk_session(&mut self, number: u16) {
         let Some(desk) = self.desks.get_mut(&number) else { return };
-        desk.is_heard = false;
+        (desk.is_heard, desk.is_expected) = (false, false);
         desk.claim.iter_mut().for_each(|it| (it.number, it.seen, it.is_here) = (0, 0, false));
         // Unless the crane is here, the desk may be with another host by now. A direct drive needs no session with a host.
         let needs_it = |it: &Service| it.is_listed && !it.assignment.drives_directly();
@@ -181,6 +183,16 @@ impl Host {
         }
         self.settle_release(number);
         self.publish(number);
+    }
+
+    /// While a desk is expected to be heard again soon, no release fails because it is silent.
+    pub fn set_desk_expected(&mut self, number: u16, is_expected: bool) {
+        let Some(desk) = self.desks.get_mut(&number) else { return };
+        desk.is_expected = is_expected;
+        if !is_expected {
+            self.settle_release(number);
+            self.publish(number);
+        }
     }
 
     /// Takes in a claim that was not written before `sent_at`, and is newer than the desk's last.

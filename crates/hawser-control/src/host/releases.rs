@@ -108,6 +108,7 @@ impl Host {
             // A desk that is heard may be deaf, so its crane is asked too.
             _ if desk.is_heard && !self.is_unaware(number) => return,
             _ => match (self.silent_witnesses(number), desk.is_heard) {
+                (None, false) if desk.is_expected => return,
                 (None, false) => Err(Refusal::DeskUnheard),
                 (Some(cranes), false) if cranes.is_empty() => Ok(()),
                 (cranes, _) => return self.ask_witnesses(number, cranes.unwrap_or_default()),
@@ -119,7 +120,8 @@ impl Host {
     /// Ends a release whose time is over.
     pub(super) fn expire_release(&mut self, number: u16) {
         let is_ending = self.ends(number).next().is_some();
-        let outcome = if !is_ending && !self.desks[&number].is_heard {
+        let desk = &self.desks[&number];
+        let outcome = if !(is_ending || desk.is_heard || desk.is_expected) {
             Err(Refusal::DeskUnheard)
         } else if !is_ending && self.is_unaware(number) && self.has_witnessed(number) {
             Ok(())
@@ -185,5 +187,37 @@ impl Host {
         cranes.retain(|it| self.cranes.get(it).is_some_and(|it| it.answered <= since));
         (can_tell && desk.named().all(is_over) && self.driven_by(number).is_empty())
             .then_some(cranes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{COMMAND_WITHIN, Effect, Given};
+
+    #[test]
+    fn a_desk_that_may_only_have_stalled_fails_no_release_as_unheard() {
+        for stays_silent in [false, true] {
+            let (mut host, now) = (Host::new(0), Time::default() + COMMAND_WITHIN);
+            let outcome = |host: &mut Host| {
+                std::iter::from_fn(|| host.poll_effect()).find_map(|it| match it {
+                    Effect::Done { outcome, .. } => Some(outcome),
+                    _ => None,
+                })
+            };
+            host.add_desk(1, true, None);
+            host.set_desk_expected(1, true);
+            let (date, fails_at) = (Given::from(now).into(), now + COMMAND_WITHIN);
+            host.release(now, 1, Release { desk: 1, may_end_drive: true, date, fails_at }).unwrap();
+            assert_eq!(outcome(&mut host), None);
+            host.set_desk_expected(1, !stays_silent);
+            host.follow(fails_at, 1);
+            let refusal = if stays_silent {
+                Refusal::DeskUnheard
+            } else {
+                Refusal::Ended(Cause::Unconfirmed)
+            };
+            assert_eq!(outcome(&mut host), Some(Err(refusal)));
+        }
     }
 }

@@ -91,10 +91,6 @@ impl Inventory {
         self.desks.iter().any(|it| it.route == Route::Direct)
     }
 
-    pub(super) fn has_drives_through_hosts(&self) -> bool {
-        self.desks.iter().any(|it| it.may == Mode::Control && it.route == Route::Host)
-    }
-
     /// Those through which a desk can reach a crane.
     fn pools_for_drives(&self) -> impl Iterator<Item = &Pool> {
         self.pools.iter().filter(|it| it.direct.is_none() && it.cranes != Some(false))

@@ -64,9 +64,6 @@ pub(super) fn print(
             .or_default()
             .insert(inventory.own_name_of(&name).map_or(name, str::to_owned));
     }
-    if !inventory.has_drives_through_hosts() {
-        all.remove(&Effect::EndsControlThroughHost);
-    }
     for (effect, names) in &all {
         let more = names.len().saturating_sub(MOST_NAMES);
         let more = if more > 0 { format!(" and {more} more") } else { String::new() };
@@ -186,10 +183,9 @@ impl Pair<'_> {
         let Some(new) = self.new else { return vec![Effect::LosesCrane] };
         let is_another =
             self.old.verdict(new) == Verdict::Replace || new.token_version > self.old.token_version;
-        let is_demoted =
-            self.old.switched() == Some(Switched::Desk) && new.switched() != self.old.switched();
+        let has_other_right = new.switched() != self.old.switched();
         let drops_route = self.old.desk_claim(0).is_some() && new.desk_claim(0).is_none();
-        let worst = match is_another || is_demoted || drops_route {
+        let worst = match is_another || has_other_right || drops_route {
             true => Some(Effect::LosesCrane),
             false => self.reconnects().then_some(Effect::LosesCraneThroughHost),
         };
@@ -204,7 +200,9 @@ impl Pair<'_> {
             false if drives_directly => self.reconnects().then_some(Effect::LosesCraneThroughHost),
             false => self.reconnects().then_some(Effect::LosesCrane),
         };
-        worst.into_iter().collect()
+        let of_ports = self.streams().into_iter().filter(|it| it.0.gateway.is_some());
+        let renewed = of_ports.map(|it| it.1).filter(|it| matches!(it, Effect::Renews(_)));
+        worst.map_or_else(|| renewed.collect(), |it| vec![it])
     }
 }
 

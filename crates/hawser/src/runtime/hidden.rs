@@ -5,7 +5,6 @@ use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, TargetRate};
 /// What the application must be told when it gets the stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Hidden {
-    controller: Option<ConnectionEvent>,
     epoch: Option<Epoch>,
     is_down: bool,
     /// Nobody has had the messages before this.
@@ -16,23 +15,22 @@ pub struct Hidden {
 impl Hidden {
     /// Takes an event in the application's place.
     pub fn take(&mut self, event: &Event<'_>) {
-        let Self { controller, next, .. } = *self;
+        let next = self.next;
         match *event {
             Event::Delivered(messages) => self.next = next.max(messages.numbers().end),
             Event::Lost(ref numbers) => self.next = next.max(numbers.end),
             Event::Corrected(_) => {}
             Event::Connection(change) => match change {
                 ConnectionEvent::NewEpoch(epoch) => {
-                    *self = Self { controller, epoch: Some(epoch), ..Self::default() }
+                    *self = Self { epoch: Some(epoch), ..Self::default() }
                 }
-                ConnectionEvent::EpochEnded { .. } => {
-                    *self = Self { controller, ..Self::default() }
-                }
+                ConnectionEvent::EpochEnded { .. } => *self = Self::default(),
                 ConnectionEvent::LinkDown => self.is_down = true,
                 ConnectionEvent::LinkUp => self.is_down = false,
                 ConnectionEvent::TargetRate(target) => self.target = Some(target),
-                ConnectionEvent::Controller(_) => self.controller = Some(change),
-                ConnectionEvent::Refused | ConnectionEvent::Alarm(_) => {}
+                ConnectionEvent::Controller(_)
+                | ConnectionEvent::Refused
+                | ConnectionEvent::Alarm(_) => {}
             },
         }
     }
@@ -44,7 +42,6 @@ impl Hidden {
             self.epoch.into_iter().flat_map(move |it| [ConnectionEvent::NewEpoch(it), link]);
         let target = self.epoch.and(self.target).map(ConnectionEvent::TargetRate);
         let lost = self.epoch.map(|_| Seq(0)..self.next).filter(|it| !it.is_empty());
-        let changes = self.controller.into_iter().chain(start).chain(target);
-        changes.map(Event::Connection).chain(lost.map(Event::Lost))
+        start.chain(target).map(Event::Connection).chain(lost.map(Event::Lost))
     }
 }

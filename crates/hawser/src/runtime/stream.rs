@@ -189,12 +189,15 @@ impl Stream {
         self.hidden.get().is_some()
     }
 
-    /// Keeps an event from its adapter, if it is hidden. An alarm is about this end, whichever connection has it.
+    /// Keeps an event from its adapter, if it is hidden. An alarm and the controller are about this end, whichever connection has it.
     fn hides(&self, event: &Event<'_>) -> bool {
         let Some(mut hidden) = self.hidden.get() else { return false };
         hidden.take(event);
         self.hidden.set(Some(hidden));
-        !matches!(event, Event::Connection(ConnectionEvent::Alarm(_)))
+        !matches!(
+            event,
+            Event::Connection(ConnectionEvent::Alarm(_) | ConnectionEvent::Controller(_))
+        )
     }
 
     /// The adapter must have had all events of its latest epoch.

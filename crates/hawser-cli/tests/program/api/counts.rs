@@ -111,6 +111,27 @@ impl Site {
         self.lines(node, event).iter().flat_map(|it| it[key].as_u64()).sum()
     }
 
+    /// Until desk 1 has numbered some more.
+    fn await_more_commands(&self) {
+        let sent = || -> u64 {
+            let desk = status(self.nodes[FIRST_DESK].pid());
+            desk.streams().filter(|it| it.name == "commands").map(|it| it.messages.sent).sum()
+        };
+        let before = sent();
+        eventually("the desk has written more", || sent() > before + 20);
+    }
+
+    /// Call it once desk 1 has ended its last epoch.
+    fn expect_a_number_for_each_command(&self) {
+        let sum = |node, event, key| -> u64 {
+            self.lines_of(node, "commands", event).iter().flat_map(|it| it[key].as_u64()).sum()
+        };
+        let sent = sum(FIRST_DESK, "epoch_ended", "next");
+        let numbered = || sum(CRANE, "epoch_ended", "next") + sum(CRANE, "lost_after_end", "count");
+        eventually("the crane has a number for each", || numbered() >= sent);
+        assert_eq!(numbered(), sent);
+    }
+
     fn expect_every_number_once(mut self) {
         self.await_pictures();
         self.camera = None;
@@ -199,13 +220,7 @@ fn commands_that_a_takeover_a_take_or_a_drain_cuts_off_get_numbers_at_their_cran
     }
     site.camera = None;
     site.nodes[FIRST_DESK].stop(Signal::TERM);
-    let sum = |node, event, key| -> u64 {
-        site.lines_of(node, "commands", event).iter().flat_map(|it| it[key].as_u64()).sum()
-    };
-    let sent = sum(FIRST_DESK, "epoch_ended", "next");
-    let numbered = || sum(CRANE, "epoch_ended", "next") + sum(CRANE, "lost_after_end", "count");
-    eventually("the crane has a number for each", || numbered() >= sent);
-    assert_eq!(numbered(), sent);
+    site.expect_a_number_for_each_command();
 }
 
 #[test]
@@ -219,6 +234,50 @@ fn a_desk_whose_reloads_open_its_port_anew_gets_a_number_for_each_message() {
         site.await_pictures();
     }
     site.expect_every_number_once();
+}
+
+/// The relay stands still, so the crane has had none of the desk's last commands when it closes their stream.
+#[test]
+fn a_direct_drivers_commands_get_numbers_through_its_cranes_reload() {
+    let Some((mut site, commands)) = driven() else { return };
+    site.relay.signal(Signal::STOP);
+    site.await_more_commands();
+    site.edit("name = \"commands\"", "name = 'commands', frame_id = 5");
+    site.reload(&[CRANE]);
+    site.relay.signal(Signal::CONT);
+    await_messages(&commands);
+    site.camera = None;
+    site.nodes[FIRST_DESK].stop(Signal::TERM);
+    site.expect_a_number_for_each_command();
+}
+
+#[test]
+fn so_do_those_of_a_direct_drive_that_ends_while_its_crane_is_cut_off() {
+    let inventory = INVENTORY.replace("takeover_after = \"1s\"", "");
+    let Some((mut site, _)) = driven_with(&inventory) else { return };
+    site.relay.signal(Signal::STOP);
+    site.await_more_commands();
+    site.camera = None;
+    let release = format!("desk release desk-0001 --pid {}", site.nodes[NORTH].pid());
+    eventually("the desk has stopped", || {
+        site.fixture.command(&release).output().unwrap();
+        !site.lines_of(FIRST_DESK, "commands", "epoch_ended").is_empty()
+    });
+    // A relay that starts anew has none of the packets of that time.
+    site.relay.signal(Signal::KILL);
+    site.relay.last_events();
+    site.relay = site.fixture.start(RELAY);
+    site.command(NORTH, "desk release desk-0001");
+    site.expect_a_number_for_each_command();
+}
+
+#[test]
+fn a_crane_that_is_driven_directly_logs_a_takeover() {
+    let Some((site, _)) = driven() else { return };
+    site.nodes[NORTH].signal(Signal::KILL);
+    eventually("its log names the standby", || {
+        site.lines(CRANE, "controller").last().is_some_and(|it| it["console"] == "south.south-1")
+    });
 }
 
 #[test]

@@ -331,7 +331,10 @@ fn a_new_watcher_gets_a_keyframe_but_only_the_controllers_rtcp_reaches_the_camer
     let next = |patience| {
         let mut bytes = [0; 200];
         camera.set_read_timeout(Some(patience)).unwrap();
-        camera.recv(&mut bytes).ok().map(|len| bytes[..len].to_vec())
+        // A stop of this process interrupts the wait, which is not its end.
+        let is_over = |it: &std::io::Result<_>| !matches!(it, Err(it) if it.kind() == std::io::ErrorKind::Interrupted);
+        let len = std::iter::repeat_with(|| camera.recv(&mut bytes)).find(is_over)?.ok()?;
+        Some(bytes[..len].to_vec())
     };
     // Those of the set-up.
     while let Some(packet) = next(Duration::from_secs(1)) {

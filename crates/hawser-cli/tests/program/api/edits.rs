@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use hawser_testkit::eventually;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::background::Background;
@@ -241,6 +242,21 @@ fn a_desk_keeps_its_crane_through_any_reload_that_leaves_its_ports_and_connectio
         site.reload(DESK);
         eventually("it has lost its crane", || site.causes(DESK) == ["assigned", "reloaded"]);
     }
+}
+
+/// The second host stands still, so its old stream is still closing when the first host's new one joins the port.
+#[test]
+fn a_direct_drive_takes_the_deadline_of_its_desks_new_file() {
+    let Some(applications) = Applications::open() else { return };
+    let mut site = Site::start(applications, ("direct", "north-1 = '1-2', north-2 = '3'"));
+    site.nodes[HOST + 1].signal(Signal::STOP);
+    site.edit("\"2s\"", "\"1500ms\"");
+    site.reload(DESK);
+    eventually("the drive's video has begun anew", || {
+        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count() > 1
+    });
+    site.expect_drive(1);
+    assert_eq!(site.causes(DESK), ["assigned"]);
 }
 
 #[test]

@@ -7,11 +7,12 @@ use std::time::Duration;
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::monitor::{self, EndpointStatus, PeerStatus, Target};
 use hawser_testkit::eventually;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 
 use crate::background::Background;
 use crate::fixture::{Fixture, Service};
 use crate::namespace::in_own_network;
+use crate::stalls::Stalls;
 
 const INVENTORY: &str = r#"
 tokens_expire = "2099-01-01"
@@ -54,6 +55,10 @@ struct Port {
     camera: Option<Background>,
     others: [Service; 3],
     fixture: Fixture,
+    is_direct: bool,
+    stalls: Stalls,
+    /// What those have said before the test's own pause of a desk.
+    has_stalled: bool,
 }
 
 impl Port {
@@ -64,7 +69,7 @@ impl Port {
 
     fn of(inventory: &str) -> Option<Self> {
         in_own_network()?;
-        let fixture = Fixture::new();
+        let (fixture, stalls) = (Fixture::new(), Stalls::from_now());
         fixture.write("inventory.toml", inventory);
         fixture.run("fleet inventory.toml --out fleet");
         let start = |file: String| fixture.start(&format!("endpoint fleet/{file}.toml"));
@@ -82,6 +87,9 @@ impl Port {
                 thread::sleep(Duration::from_millis(10));
             })),
             fixture,
+            is_direct: inventory.contains("direct"),
+            stalls,
+            has_stalled: false,
         };
         port.confirm(&format!("take {CRANE}"), 0);
         port.confirm(&format!("desk control desk-0001 {CRANE}"), 0);
@@ -118,7 +126,50 @@ impl Port {
             if text != std::mem::replace(&mut last, text.clone()) {
                 println!("{text}");
             }
+            let (words, code) = self.with_stalls(words, code);
             text.contains(&format!("{CRANE} {words}")) && output.status.code() == Some(code)
+        });
+    }
+
+    /// A stall is a true outage, which a machine remembers for a minute. The row must then have just what its machines say.
+    fn with_stalls(&self, words: &str, code: i32) -> (String, i32) {
+        let [desk, operator, mut picture, mut control, state] =
+            Vec::from_iter(words.splitn(5, ' '))[..].try_into().unwrap();
+        if state == "host does not answer" || !(self.has_stalled || self.stalls.may_have_come()) {
+            return (words.into(), code);
+        }
+        let misses = |peers: &[PeerStatus]| {
+            ["video", "commands"].map(|name| {
+                let own = peers.iter().flat_map(|it| &it.streams).filter(|it| it.name == name);
+                own.flat_map(|it| it.alerts()).any(|it| it == Fault::DeadlineMissed)
+            })
+        };
+        let at_host = misses(&[peer(NORTH_1, CRANE)]);
+        let desk_answers = desk != "-" && picture != "unknown";
+        let at_desk = if desk_answers { misses(&status(DESK_1).peers) } else { [false; 2] };
+        if picture == "ok" && at_desk[0] {
+            picture = "lossy";
+        }
+        if control != "unknown" && (at_desk[1] || (at_host[1] && !self.is_direct)) {
+            control = "lossy";
+        }
+        let is_outranked = ["exposed", "desk does not answer"].contains(&state);
+        let (state, code) = match is_outranked && [at_host, at_desk].concat().contains(&true) {
+            true => ("deadline missed", 1),
+            false => (state, code),
+        };
+        ([desk, operator, picture, control, state].join(" "), code)
+    }
+
+    /// Pauses or wakes the first desk, which does not count as a stall.
+    fn signal_desk(&mut self, signal: Signal) {
+        self.has_stalled |= self.stalls.may_have_come();
+        self.desks[0].signal(signal);
+        let pid = Pid::from_raw(self.desks[0].pid() as i32).unwrap();
+        let change =
+            if signal == Signal::STOP { WaitIdOptions::STOPPED } else { WaitIdOptions::CONTINUED };
+        eventually("it has had the signal", || {
+            waitid(WaitId::Pid(pid), change | WaitIdOptions::NOHANG).unwrap().is_some()
         });
     }
 
@@ -179,9 +230,9 @@ fn the_ports_view_has_a_dead_player_a_silent_desk_and_a_camera_that_dies_with_no
     port.expect_view("desk-0001 - ok ok exposed", 4);
     port.player = None;
     port.expect_view("desk-0001 - black ok video: no listener", 1);
-    port.desks[0].signal(Signal::STOP);
+    port.signal_desk(Signal::STOP);
     port.expect_view("desk-0001 - unknown unknown desk does not answer", 1);
-    port.desks[0].signal(Signal::CONT);
+    port.signal_desk(Signal::CONT);
     port.confirm("desk release desk-0001", 0);
     port.camera = None;
     port.expect_view("- - down - video silent", 1);

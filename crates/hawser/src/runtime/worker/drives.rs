@@ -264,16 +264,22 @@ impl Worker {
     }
 
     /// Takes a stream that is about to close from a crane's drives. The driver gets the numbers of its last messages.
+    /// One of commands does not go back to the host, since an epoch there would take the place of the driver's in its notes.
     pub(super) fn close_for_drives(&mut self, crane: ConnectionHandle, name: &str) {
         let Some(drives) = &mut self.host.peers.get_mut(crane).drives else { return };
         drives.settings.streams.retain(|it| it.name != name);
         if let Some(handle) = drives.driver()
             && let drive = self.host.peers.get(handle)
-            && let Some(stream) = drive.named(name).filter(|it| it.direction == Direction::Send)
+            && let Some(stream) = drive.named(name).filter(|it| !it.is_hidden())
         {
             let (connection, adapters) =
                 (self.endpoint.connection_mut(handle), &mut self.host.adapters);
-            drive.feed(connection, adapters, &mut self.inbox, stream.id, Portion::All);
+            match stream.direction {
+                Direction::Send => {
+                    drive.feed(connection, adapters, &mut self.inbox, stream.id, Portion::All)
+                }
+                Direction::Receive => _ = drive.hide(connection, adapters, name, NOBODY),
+            }
         }
         self.match_streams(crane);
     }
