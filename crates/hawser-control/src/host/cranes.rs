@@ -291,7 +291,8 @@ impl Host {
             (Verb::Check | Verb::Restore, true) => self.serve(number, desk, grant),
             (Verb::Check | Verb::Repeat, false) => self.handle_absence(number, desk, grant),
             (Verb::End, _) => {
-                self.desk(desk).note_end((number, grant), Cause::Released, true);
+                // The end has its cause already, unless a reload has made the host forget the desk.
+                self.desk(desk).note_end((number, grant), Cause::Reloaded, true);
                 let freed = &mut self.desk(desk).freed;
                 *freed = request.is_of_driver.then_some(number).or(*freed);
             }

@@ -236,6 +236,29 @@ fn a_desk_whose_reloads_open_its_port_anew_gets_a_number_for_each_message() {
     site.expect_every_number_once();
 }
 
+/// The crane never hears of the epoch that the desk's reload begins.
+#[test]
+fn so_do_commands_that_a_desk_writes_between_its_reload_and_a_takeover() {
+    let Some(mut site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    let commands = UdpSocket::bind("127.0.0.1:7302").unwrap();
+    commands.set_nonblocking(true).unwrap();
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    await_messages(&commands);
+    site.relay.signal(Signal::STOP);
+    site.edit("name = \"commands\"", "name = 'commands', silent_after = '20s'");
+    site.reload(&[FIRST_DESK]);
+    site.await_more_commands();
+    site.nodes[NORTH].signal(Signal::KILL);
+    site.relay.signal(Signal::CONT);
+    eventually("the desk has followed", || {
+        site.lines(FIRST_DESK, "desk").iter().any(|it| it["cause"] == "followed")
+    });
+    await_messages(&commands);
+    site.camera = None;
+    site.nodes[FIRST_DESK].stop(Signal::TERM);
+    site.expect_a_number_for_each_command();
+}
+
 /// The relay stands still, so the crane has had none of the desk's last commands when it closes their stream.
 #[test]
 fn a_direct_drivers_commands_get_numbers_through_its_cranes_reload() {

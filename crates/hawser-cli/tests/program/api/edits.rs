@@ -268,3 +268,16 @@ fn a_desk_that_renews_its_connection_to_its_cranes_host_names_its_reload_as_the_
     eventually("it has lost its crane", || site.causes(DESK).len() > 1);
     assert_eq!(site.causes(DESK), ["assigned", "reloaded"]);
 }
+
+#[test]
+fn a_host_that_renews_its_connection_to_a_desk_makes_that_log_no_command() {
+    let Some(applications) = Applications::open() else { return };
+    let site = Site::start(applications, ("host", "north-1 = '1-2', north-2 = '3'"));
+    site.edit("may = ", "rate = '50Mbit/s', may = ");
+    site.reload(HOST);
+    eventually("it has lost its crane", || {
+        site.lines(DESK, "desk").last().is_some_and(|it| it["crane"].is_null())
+    });
+    let causes = site.causes(DESK);
+    assert!(causes[1..].iter().all(|it| it != "assigned" && it != "released"), "{causes:?}");
+}

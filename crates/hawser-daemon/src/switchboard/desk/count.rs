@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use hawser::runtime::StreamKey;
 use hawser_proto::{Count, Epoch, Seq};
 
 /// A host that was out of reach may tell an epoch's last numbers only after further changes.
@@ -92,23 +93,29 @@ impl Ended {
     }
 }
 
-/// The count of a port's commands under one grant, through whichever hosts they go.
+/// The count of one stream's commands under one grant, through whichever hosts and reloads they go.
 #[derive(Default)]
 pub(super) struct Sent {
     grant: u64,
+    /// The host's stream that has the present epoch, and the place of that.
+    present: Option<(StreamKey, Count)>,
     /// The place after the last epoch. There is none until that has ended.
     reached: Option<Count>,
 }
 
 impl Sent {
     /// Returns the place of an epoch that begins.
-    pub fn begin(&mut self, grant: u64, epoch: Epoch) -> Count {
+    pub fn begin(&mut self, grant: u64, stream: StreamKey, epoch: Epoch) -> Count {
         let is_same = std::mem::replace(&mut self.grant, grant) == grant;
-        self.reached.take().filter(|_| is_same).unwrap_or(Count { run: epoch.0, before: 0 })
+        let first = self.reached.take().filter(|_| is_same);
+        self.present.insert((stream, first.unwrap_or(Count { run: epoch.0, before: 0 }))).1
     }
 
-    pub fn end(&mut self, first: Option<Count>, next: Seq) {
-        self.reached = first.map(|it| it.after(next.0));
+    /// That stream's epoch takes no more commands.
+    pub fn end(&mut self, stream: StreamKey, next: Seq) {
+        if let Some((_, first)) = self.present.take_if(|it| it.0 == stream) {
+            self.reached = Some(first.after(next.0));
+        }
     }
 }
 

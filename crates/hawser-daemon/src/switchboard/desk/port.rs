@@ -10,7 +10,7 @@ use hawser_proto::{
 };
 
 use super::blame::Blame;
-use super::count::{Ended, Sent};
+use super::count::Ended;
 
 pub(super) struct Port {
     /// Those of the stream that has opened it.
@@ -29,7 +29,6 @@ pub(super) struct Port {
     pub heard_at: Time,
     pub blame: Blame,
     pub ended: Ended,
-    sent: Sent,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +48,7 @@ pub(super) struct Shown {
     /// Only what was written from then on is sent. There is none once the desk has left the epoch.
     pub takes_from: Option<Time>,
     pub unchecked_since: Option<Time>,
-    /// The place of its number 0 in its first sender's count, once that is known.
+    /// The place of its number 0 in the crane's count, once that has been told.
     first: Option<Count>,
     /// The numbers below this have been reported, but for the gaps of an unordered stream.
     next: Seq,
@@ -70,7 +69,6 @@ impl Port {
             heard_at: Time::default(),
             blame: Blame::new(stream),
             ended: Ended::default(),
-            sent: Sent::default(),
         }
     }
 
@@ -126,12 +124,6 @@ impl Port {
         });
     }
 
-    /// Places the epoch of commands that it has just been shown in the count of this grant.
-    pub fn count_commands(&mut self, grant: u64) -> Option<Count> {
-        let shown = self.shown.as_mut()?;
-        Some(*shown.first.insert(self.sent.begin(grant, shown.epoch)))
-    }
-
     /// Gives the application an event of the epoch that is shown.
     pub fn pass(&mut self, mut event: Event<'_>, gateways: &mut impl Adapter) {
         let Some(shown) = &mut self.shown else { return };
@@ -150,7 +142,6 @@ impl Port {
                 // Only the host has confirmed them, and not the crane.
                 if self.settings.direction == Direction::Send && self.direct != Some(shown.stream) {
                     *confirmed = Seq(0);
-                    self.sent.end(shown.first, *next);
                 }
                 self.take_received();
                 self.shown = None;

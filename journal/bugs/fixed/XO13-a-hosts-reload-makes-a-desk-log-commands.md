@@ -1,0 +1,15 @@
+# XO13. A host's reload makes a desk log commands that nobody gave
+
+Status: fixed
+
+Found by the outside test of the operator's tools (a model).
+
+**How it showed.** A host reloaded a new `rate` for its desks. The driver logged `assigned`, and then `released`.
+
+**Cause.** The desk's notes end one stream at a time. It forgot the session at the first end, and took a last offer in the other stream for a new one. The host forgot the desk with the old connection, and then called the crane's word on that grant a release.
+
+**Fix.** A desk reads no offer from a session's end until the next begins. An end whose cause a reload has dropped is `reloaded`.
+
+**Cost.** None.
+
+**Test.** `a_host_that_renews_its_connection_to_a_desk_makes_that_log_no_command`.
