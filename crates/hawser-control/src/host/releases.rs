@@ -119,14 +119,17 @@ impl Host {
 
     /// Ends a release whose time is over.
     pub(super) fn expire_release(&mut self, number: u16) {
-        let is_ending = self.ends(number).next().is_some();
         let desk = &self.desks[&number];
-        let outcome = if !(is_ending || desk.is_heard || desk.is_expected) {
-            Err(Refusal::DeskUnheard)
-        } else if !is_ending && self.is_unaware(number) && self.has_witnessed(number) {
+        let ticket = desk.command.as_ref().and_then(|it| it.ticket);
+        let has_it = ticket.and_then(|it| desk.claim_since(it)).is_some()
+            || desk.claim.iter().any(|it| it.holds_back == ticket);
+        let is_there = desk.is_heard || desk.is_expected;
+        let outcome = if (is_there && has_it) || self.ends(number).next().is_some() {
+            Err(Refusal::Ended(Cause::Unconfirmed))
+        } else if self.is_unaware(number) && self.has_witnessed(number) {
             Ok(())
         } else {
-            Err(Refusal::Ended(Cause::Unconfirmed))
+            Err(Refusal::DeskUnheard)
         };
         self.finish(number, outcome);
     }
@@ -207,8 +210,15 @@ mod tests {
             };
             host.add_desk(1, true, None);
             host.set_desk_expected(1, true);
+            host.set_desk_heard(1, true);
             let (date, fails_at) = (Given::from(now).into(), now + COMMAND_WITHIN);
             host.release(now, 1, Release { desk: 1, may_end_drive: true, date, fails_at }).unwrap();
+            // It has just started, so it holds its word back.
+            let mut desk = crate::Desk::restarted(now);
+            desk.add_host(0, "host");
+            desk.handle_offer(0, &host.offer(now, 1).unwrap(), now);
+            host.handle_claim(now, 1, desk.claim(now, 0, true), now);
+            host.set_desk_heard(1, false);
             assert_eq!(outcome(&mut host), None);
             host.set_desk_expected(1, !stays_silent);
             host.follow(fails_at, 1);
