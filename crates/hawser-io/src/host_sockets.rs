@@ -32,12 +32,12 @@ pub struct HostSocket {
 impl HostSocket {
     /// The one that would get such a datagram. It fails if there is none, or if the kernel lacks `CONFIG_INET_UDP_DIAG`.
     pub fn receiving(from: SocketAddr, to: SocketAddr) -> io::Result<Self> {
-        find(from, to, Self::parse)
+        find(None, [from, to], Self::parse)
     }
 
     /// The same for one that comes through this interface, to which the socket may be bound.
     pub fn receiving_through(index: u32, from: SocketAddr, to: SocketAddr) -> io::Result<Self> {
-        find_through(Some(index), [from, to], Self::parse)
+        find(Some(index), [from, to], Self::parse)
     }
 
     /// All that have this port. It takes far longer, since the kernel goes through all its sockets.
@@ -91,14 +91,6 @@ pub fn is_retransmitting(interface: u32, ends: [SocketAddr; 2]) -> bool {
 
 /// Gives `parse` what the kernel says of the socket that would get such a datagram.
 pub(crate) fn find<T>(
-    from: SocketAddr,
-    to: SocketAddr,
-    parse: fn(&Body<&[u8]>) -> Option<T>,
-) -> io::Result<T> {
-    find_through(None, [from, to], parse)
-}
-
-fn find_through<T>(
     interface: Option<u32>,
     ends: [SocketAddr; 2],
     parse: fn(&Body<&[u8]>) -> Option<T>,

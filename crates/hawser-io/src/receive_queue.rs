@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 
 use crate::host_sockets::{HostSocket, INET_DIAG_SKMEMINFO, find};
 use crate::netlink::{Body, u32_at};
+use crate::own_addresses::interface_with;
 use crate::{Outgoing, Socket};
 
 /// The size of `inet_diag_msg`.
@@ -39,19 +40,30 @@ impl ReceiveQueue {
         Self { used: 0, ..self }
     }
 
-    /// The same buffer, less a sixteenth that is kept for later.
-    pub fn with_reserve(self) -> Self {
-        Self { size: self.size - self.size / 16, ..self }
+    /// Whether all has been read.
+    pub fn is_empty(self) -> bool {
+        self.used == 0
+    }
+
+    /// The same buffer, less a sixteenth that is kept for later. Up to half of that is for `extras`, which is a count of
+    /// datagrams of this length that it may hold.
+    pub fn with_reserve(self, extras: usize, len: usize) -> Self {
+        let reserve = self.size / 16;
+        Self { size: self.size - reserve + (extras * cost(len)).min(reserve / 2), ..self }
     }
 
     /// Counts a datagram of this length in, if it is sure to fit. Returns whether it is.
     pub fn admit(&mut self, len: usize) -> bool {
-        // The kernel rounds a buffer of up to 16 KiB up to a power of two, with its headers and bookkeeping.
-        let cost = len + len.min(16 << 10) + 1_280;
+        let cost = cost(len);
         let fits = self.used + cost <= self.size || (self.used == 0 && self.size > 0);
         self.used += if fits { cost } else { 0 };
         fits
     }
+}
+
+/// The kernel rounds a buffer of up to 16 KiB up to a power of two, with its headers and bookkeeping.
+fn cost(len: usize) -> usize {
+    len + len.min(16 << 10) + 1_280
 }
 
 impl Socket {
@@ -66,7 +78,11 @@ impl Socket {
             ip if ip.is_ipv4() == to.is_ipv4() => ip,
             _ => return Err(io::ErrorKind::InvalidInput.into()),
         };
-        match find((source, own.port()).into(), to, ReceiveQueue::parse) {
+        let ask =
+            |interface| find(interface, [(source, own.port()).into(), to], ReceiveQueue::parse);
+        // A socket that is bound to an interface is found only through that.
+        let interface = || (!to.ip().is_loopback()).then(|| interface_with(to.ip())).flatten();
+        match ask(None).or_else(|error| interface().map_or(Err(error), |it| ask(Some(it)))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && finds_sockets() => Ok(None),
             outcome => outcome.map(Some),
         }

@@ -124,6 +124,12 @@ impl HostNetwork {
         Ok(Self { interfaces, netlink: Netlink::open()?, answers: HashMap::new() })
     }
 
+    /// Each address, with the index of its interface.
+    pub(crate) fn addresses(&self) -> Vec<(IpAddr, u32)> {
+        let all = self.interfaces.iter();
+        all.flat_map(|it| it.addresses.iter().map(|&address| (address, it.index))).collect()
+    }
+
     /// The uplink of a socket that is bound to `interface` and to the address `bind`, which may be
     /// unspecified. Without a `remote` address, only those two are checked.
     pub fn uplink(

@@ -8,7 +8,7 @@ Found by the outside test of the field (a model).
 
 **Cause.** That of [XL16](XL16-dropped-frame-names-the-old-console-for-good.md).
 
-**Fix.** Each message's frame names its console, in bytes 2 and 3. For programs that read only kind 9, a crane also sends that again straight before each send.
+**Fix.** Each message's frame names its console, in bytes 2 and 3. For programs that read only kind 9, a crane also sends that again before a send, [unless its socket has a backlog](ZL1-repeated-controller-frames-crowd-out-commands.md).
 
 **Cost.** A crane that names its controller sends up to twice the datagrams to a framed reader on its own host. A program that reads only kind 9 can still be misled if just that frame is dropped.
 

@@ -30,7 +30,7 @@ pub(super) enum Reader {
     Found(ReceiveQueue),
     /// Nothing listens at this loopback address.
     Absent,
-    /// The address is this host's, but no socket is seen. There may be one behind a NAT rule, or bound to an interface,
+    /// The address is this host's, but no socket is seen. There may be one behind a NAT rule,
     /// or the kernel may show none at all.
     Unseen,
     /// Another host, or a group.

@@ -123,3 +123,24 @@ fn what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received
         assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
     }
 }
+
+#[test]
+fn what_finds_no_room_in_a_socket_that_is_bound_to_an_interface_is_named() {
+    const COUNT: u64 = 150;
+    let Some(()) = network() else { return };
+    for (any, address) in [("0.0.0.0:502", "10.9.0.1:502"), ("[::]:502", "[fd09::1]:502")] {
+        let reader = UdpSocket::bind(any).unwrap();
+        socket2::SockRef::from(&reader).bind_device(Some(b"near")).unwrap();
+        socket2::SockRef::from(&reader).set_recv_buffer_size(20_000).unwrap();
+        reader.set_nonblocking(true).unwrap();
+        let ends = Ends::towards(ONE_WAY, address, "20s");
+        ends.send_slowly(0..COUNT);
+        let [_, _, lost] = ends.outcomes_of(COUNT);
+        let (mut missing, mut bytes) = (BTreeSet::from_iter(0..COUNT), [0; 8]);
+        while reader.recv(&mut bytes).is_ok() {
+            missing.remove(&u64::from_be_bytes(bytes));
+        }
+        assert!((1..COUNT).contains(&lost), "{lost} at {address}");
+        eventually("the others are named", || ends.has_named(&missing));
+    }
+}

@@ -1,0 +1,11 @@
+# ZL8. A `tsdemux` player with no `queue` has nearly every message late
+
+Status: open
+
+Found by the outside test of the gateways' fixes (a model). It is a regression, and a cost of XL2's fix.
+
+**How it shows.** With no loss, 299 of 300 pictures are shown. But 1,033 of 1,053 buffers get `hawser-late`, and the sender counts those as `lost`.
+
+**Cause.** A sink that synchronises holds the source's thread, and `is_late` no longer forgives that time.
+
+**Left.** Nothing was tried, for lack of time. To forgive it must not bring back XL2's silently late buffers.
