@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use hawser_testkit::eventually;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::background::Background;
@@ -243,6 +244,21 @@ fn a_desk_keeps_its_crane_through_any_reload_that_leaves_its_ports_and_connectio
     }
 }
 
+/// The second host stands still, so its old stream is still closing when the first host's new one joins the port.
+#[test]
+fn a_direct_drive_takes_the_deadline_of_its_desks_new_file() {
+    let Some(applications) = Applications::open() else { return };
+    let mut site = Site::start(applications, ("direct", "north-1 = '1-2', north-2 = '3'"));
+    site.nodes[HOST + 1].signal(Signal::STOP);
+    site.edit("\"2s\"", "\"1500ms\"");
+    site.reload(DESK);
+    eventually("the drive's video has begun anew", || {
+        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count() > 1
+    });
+    site.expect_drive(1);
+    assert_eq!(site.causes(DESK), ["assigned"]);
+}
+
 #[test]
 fn a_desk_that_renews_its_connection_to_its_cranes_host_names_its_reload_as_the_cause() {
     let Some(applications) = Applications::open() else { return };
@@ -251,4 +267,17 @@ fn a_desk_that_renews_its_connection_to_its_cranes_host_names_its_reload_as_the_
     site.reload(DESK);
     eventually("it has lost its crane", || site.causes(DESK).len() > 1);
     assert_eq!(site.causes(DESK), ["assigned", "reloaded"]);
+}
+
+#[test]
+fn a_host_that_renews_its_connection_to_a_desk_makes_that_log_no_command() {
+    let Some(applications) = Applications::open() else { return };
+    let site = Site::start(applications, ("host", "north-1 = '1-2', north-2 = '3'"));
+    site.edit("may = ", "rate = '50Mbit/s', may = ");
+    site.reload(HOST);
+    eventually("it has lost its crane", || {
+        site.lines(DESK, "desk").last().is_some_and(|it| it["crane"].is_null())
+    });
+    let causes = site.causes(DESK);
+    assert!(causes[1..].iter().all(|it| it != "assigned" && it != "released"), "{causes:?}");
 }
