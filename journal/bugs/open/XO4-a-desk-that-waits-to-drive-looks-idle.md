@@ -9,3 +9,5 @@ Found by the outside test of the operator's tools (a model).
 **Cause,** by reading. A host lists a waiting desk only for a crane of its own file. A desk with no route calls every host unused, and passes `link_down` only to a port that has an epoch.
 
 **Tried.** Nothing yet. List each unserved claim as `waiting`, keep the last host in use while the desk waits, and send `link_down` when the route is lost.
+
+[Its script](../../../tests/open-bugs/operations/xo4-a-desk-that-waits-to-drive-is-listed-with-no-crane.py) is expected to fail.

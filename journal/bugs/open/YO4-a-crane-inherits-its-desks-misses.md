@@ -9,3 +9,5 @@ Found by the outside test of the operator's tools (a model).
 **Cause.** A desk counts its last minute by stream, and its streams outlast a change of cranes. `Health::of` gives that minute to the present crane.
 
 **Why it is open.** The monitor samples every 5 s, so a new start of the minute there would also drop the new crane's first misses. The desk's worker has to count by assignment. No fix was built.
+
+[Its script](../../../tests/open-bugs/operations/yo4-a-sound-crane-inherits-the-misses-of-its-desks-last.py) is expected to fail.

@@ -9,3 +9,5 @@ Found by the outside test of the fixes of commands (a model), on real processes.
 **Cause,** by reading. The host forgets why it has ended the grant when it removes the desk. It then finds that the crane lacks the grant in the same run, and `handle_absence` takes that for a release.
 
 **What would fix it.** Nothing was tried. The host could keep the desk's ends through a reload, as it keeps a release.
+
+[Its script](../../../tests/open-bugs/drives/zd6-a-hosts-reload-is-logged-as-a-release.py) is expected to fail.

@@ -9,3 +9,5 @@ Found by the outside test of the gateways' fixes (a model). XC2's fix does not c
 **Cause.** `sort_out` takes an ordered stream's gaps as reported. But a two-way outlet has a lane for each host, so later numbers leave first.
 
 **Left.** Nothing was tried, for lack of time. `HAS_HAD_GAPS` could be set for two-way streams.
+
+[Its script](../../../tests/open-bugs/clients/zl10-a-crash-leaves-one-clients-replies-with-no-number.py) is expected to fail.

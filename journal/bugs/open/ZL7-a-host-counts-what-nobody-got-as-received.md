@@ -9,3 +9,5 @@ Found by the outside test of the gateways' fixes (a model).
 **Cause.** `HostAdapter` sends no Unseen frame.
 
 **Left.** Nothing was tried, for lack of time. The host could set `is_unseen`.
+
+[Its script](../../../tests/open-bugs/drives/zl7-a-host-counts-what-nobody-got-as-received.py) is expected to fail.

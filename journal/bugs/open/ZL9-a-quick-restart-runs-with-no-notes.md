@@ -9,3 +9,5 @@ Found by the outside test of the gateways' fixes (a model).
 **Cause.** `NoteFile::open` tries the lock once. The dead process's mapping holds it until the kernel has freed that memory, which took up to 116 ms.
 
 **Left.** Nothing was tried, for lack of time. The lock could be held through a second descriptor that is never mapped.
+
+[Its script](../../../tests/open-bugs/clients/zl9-a-quick-restart-runs-for-good-with-no-notes.py) is expected to fail.
