@@ -10,6 +10,6 @@ Found by the outside test of the field (a model).
 
 **Fix.** A message is confirmed only [on evidence](../../decisions/gateway-evidence.md).
 
-**Tests.** `what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received` and `what_a_firewall_drops_before_a_socket_of_this_host_is_named_with_an_alarm`. Both failed before the fix.
+**Tests.** `what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received` failed before the fix. What a firewall drops is now [only `passed_on`](../../decisions/gateway-evidence.md).
 
 **Since then** the inference from the host's counters [has been deleted](../../decisions/gateway-evidence.md), with its tests. These messages count as `passed_on`: `what_a_firewall_drops_before_a_socket_of_this_host_is_only_passed_on`.

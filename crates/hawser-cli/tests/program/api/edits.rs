@@ -221,6 +221,7 @@ fn nor_does_a_new_camera_or_another_cranes_new_stream_of_commands() {
 #[test]
 fn a_desk_keeps_its_crane_through_any_reload_that_leaves_its_ports_and_connections() {
     for mut site in Site::each() {
+        site.expect_drive(1);
         for (from, to) in [
             ("\"3s\"", "\"3500ms\""),
             ("from = \"centre\"", "from = 'centre'\npriority = 'high'"),
@@ -249,12 +250,16 @@ fn a_desk_keeps_its_crane_through_any_reload_that_leaves_its_ports_and_connectio
 fn a_direct_drive_takes_the_deadline_of_its_desks_new_file() {
     let Some(applications) = Applications::open() else { return };
     let mut site = Site::start(applications, ("direct", "north-1 = '1-2', north-2 = '3'"));
+    site.expect_drive(1);
+    let epochs = |site: &Site| {
+        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count()
+    };
+    eventually("the log has the first epoch", || epochs(&site) > 0);
+    let before = epochs(&site);
     site.nodes[HOST + 1].signal(Signal::STOP);
     site.edit("\"2s\"", "\"1500ms\"");
     site.reload(DESK);
-    eventually("the drive's video has begun anew", || {
-        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count() > 1
-    });
+    eventually("the drive's video has begun anew", || epochs(&site) > before);
     site.expect_drive(1);
     assert_eq!(site.causes(DESK), ["assigned"]);
 }

@@ -13,7 +13,7 @@ use crate::fixture::{Fixture, Service};
 use crate::namespace::{is_permitted, shell};
 use crate::proxy::{Direction, Proxy};
 use crate::quickstart::{PATHS, Quickstart, RECEIVER};
-use crate::stalls::Stalls;
+use crate::standstills::Standstills;
 
 const ENDS: [&str; 2] = ["sender.toml", "receiver.toml"];
 
@@ -157,14 +157,14 @@ fn delay(proxy: &Proxy, delay: Duration) {
 fn inits_files_have_an_exact_clock_bound_across_slow_paths() {
     let quickstart = Quickstart::new();
     let _proxies = add_the_ports_delays(&quickstart);
-    let stalls = Stalls::from_now();
+    let stalls = Standstills::from_now();
     let _services = quickstart.start();
     eventually("the bound is exact", || {
         let peer = receiver_status(&quickstart);
         let stream = &peer.streams[0];
         assert!(!stream.troubles.contains(&Fault::ClockClaim));
         // A stall is a true outage, which is remembered for a minute.
-        let is_of_a_stall = stream.troubles == [Fault::DeadlineMissed] && stalls.may_have_come();
+        let is_of_a_stall = stream.troubles == [Fault::DeadlineMissed] && stalls.has_come();
         peer.clock_uncertainty_ms == Some(0.0) && (stream.troubles.is_empty() || is_of_a_stall)
     });
 }

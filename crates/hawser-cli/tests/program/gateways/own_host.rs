@@ -108,6 +108,8 @@ fn what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received
     let cases = [(ONE_WAY, "127.0.0.1:502"), (ONE_WAY, "10.9.0.1:502"), (TWO_WAY, "127.0.0.1:502")];
     for (kind, address) in cases {
         let ends = Ends::towards(kind, address, "300ms");
+        // The search that an earlier case has begun must not end while the kernel has this one's first message.
+        run("ip neighbour flush dev near");
         ends.send_slowly(0..20);
         assert_eq!(ends.outcomes_of(20), [0, 0, 20], "{address}");
         eventually("they are named", || ends.has_named(&BTreeSet::from_iter(0..20)));
@@ -134,9 +136,18 @@ fn what_finds_no_room_in_a_socket_that_is_bound_to_an_interface_is_named() {
         socket2::SockRef::from(&reader).set_recv_buffer_size(20_000).unwrap();
         reader.set_nonblocking(true).unwrap();
         let ends = Ends::towards(ONE_WAY, address, "20s");
-        ends.send_slowly(0..COUNT);
-        let [_, _, lost] = ends.outcomes_of(COUNT);
-        let (mut missing, mut bytes) = (BTreeSet::from_iter(0..COUNT), [0; 8]);
+        // Another thread finds the interface, and may wait long for the kernel's lock.
+        let mut first = 0;
+        eventually("the gateway sees the socket", || {
+            ends.send(first, 8);
+            first += 1;
+            !ends.late_and_lost()[1].is_empty()
+        });
+        let [_, _, before] = ends.outcomes_of(first);
+        while reader.recv(&mut [0; 8]).is_ok() {}
+        ends.send_slowly(first..first + COUNT);
+        let lost = ends.outcomes_of(first + COUNT)[2] - before;
+        let (mut missing, mut bytes) = (BTreeSet::from_iter(first..first + COUNT), [0; 8]);
         while reader.recv(&mut bytes).is_ok() {
             missing.remove(&u64::from_be_bytes(bytes));
         }

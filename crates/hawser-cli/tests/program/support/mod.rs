@@ -12,4 +12,5 @@ pub mod namespace;
 pub mod proxy;
 pub mod quickstart;
 pub mod stalls;
+pub mod standstills;
 pub mod test_network;

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use crate::background::Background;
 use crate::fixture::{Fixture, Service};
 use crate::namespace::in_own_network;
-use crate::stalls::Stalls;
+use crate::standstills::Standstills;
 
 const INVENTORY: &str = r#"
 tokens_expire = "2099-01-01"
@@ -56,7 +56,7 @@ struct Port {
     others: [Service; 3],
     fixture: Fixture,
     is_direct: bool,
-    stalls: Stalls,
+    stalls: Standstills,
     /// What those have said before the test's own pause of a desk.
     has_stalled: bool,
 }
@@ -69,7 +69,7 @@ impl Port {
 
     fn of(inventory: &str) -> Option<Self> {
         in_own_network()?;
-        let (fixture, stalls) = (Fixture::new(), Stalls::from_now());
+        let (fixture, stalls) = (Fixture::new(), Standstills::from_now());
         fixture.write("inventory.toml", inventory);
         fixture.run("fleet inventory.toml --out fleet");
         let start = |file: String| fixture.start(&format!("endpoint fleet/{file}.toml"));
@@ -135,7 +135,7 @@ impl Port {
     fn with_stalls(&self, words: &str, code: i32) -> (String, i32) {
         let [desk, operator, mut picture, mut control, state] =
             Vec::from_iter(words.splitn(5, ' '))[..].try_into().unwrap();
-        if state == "host does not answer" || !(self.has_stalled || self.stalls.may_have_come()) {
+        if state == "host does not answer" || !(self.has_stalled || self.stalls.has_come()) {
             return (words.into(), code);
         }
         let misses = |peers: &[PeerStatus]| {
@@ -163,7 +163,7 @@ impl Port {
 
     /// Pauses or wakes the first desk, which does not count as a stall.
     fn signal_desk(&mut self, signal: Signal) {
-        self.has_stalled |= self.stalls.may_have_come();
+        self.has_stalled |= self.stalls.has_come();
         self.desks[0].signal(signal);
         let pid = Pid::from_raw(self.desks[0].pid() as i32).unwrap();
         let change =
