@@ -10,6 +10,6 @@ Found by the outside test of troubles from the field (a model).
 
 **Fix.** Only a root is an anchor, and its dates are checked. The other authorities are offered as intermediates. A file with no root goes on working: its topmost authorities are the anchors.
 
-**Cost.** An expired root lets nobody in. Nor does an authority beside a root that it does not lead to, or an intermediate that webpki refuses, such as one signed with SHA-1. `check`, a start and a reload warn of an authority whose issuer is missing, and of a file with no valid root.
+**Cost.** An expired root lets nobody in. Nor does an authority beside a root that it does not lead to, or an intermediate that webpki refuses, such as one signed with SHA-1 (ZL3 mends that). `check`, a start and a reload warn of an authority whose issuer is missing, and of a file with no valid root.
 
 **Test.** `an_authority_in_the_file_escapes_nothing_that_its_chain_imposes`, which failed before the fix. The script holds.

@@ -384,3 +384,62 @@ fn an_authority_in_the_file_escapes_nothing_that_its_chain_imposes() {
     }
     relay.wait_for_stderr(&["api.client_ca", "certificate 2 is no root"]);
 }
+
+#[test]
+fn an_authority_with_policies_or_an_old_signature_works_within_its_chain() {
+    let script = format!(
+        "{AUTHORITY} authority narrow narrow ca -addext 'nameConstraints=critical,permitted;DNS:port.test'
+        authority revoked revoked ca; revoke ca revoked; policy='-addext certificatePolicies=critical,1.2.3.4'
+        authority policy policy ca $policy; authority inhibit inhibit ca -addext inhibitAnyPolicy=critical,0
+        authority sha1 sha1 ca -sha1; authority odd odd ca -addext 1.2.3.4=critical,ASN1:NULL
+        for it in narrow revoked; do authority below-$it below-$it $it $policy; done
+        for it in policy inhibit sha1 odd below-narrow below-revoked; do make of-$it $it $leaf $ec; done"
+    );
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    port.shell("for it in odd policy inhibit sha1 narrow revoked below-narrow below-revoked; do cat $it.crt; done | cat ca.crt - ca.crl >clients.crt");
+    relay.reload().unwrap();
+    let status = |authority| format!("status {}", as_client(&format!("of-{authority}"), RELAY));
+    for authority in ["policy", "inhibit", "sha1"] {
+        port.0.run(&status(authority));
+    }
+    for authority in ["odd", "below-narrow", "below-revoked"] {
+        port.0.refuses(&status(authority), &["is not valid"]);
+    }
+    relay.wait_for_stderr(&["api.client_ca", "certificate 2 has a critical extension"]);
+}
+
+#[test]
+fn a_topmost_certificate_issues_only_what_its_constraints_allow() {
+    let script = format!(
+        "{AUTHORITY} authority own own '' -addext basicConstraints=CA:FALSE -addext $leaf; make plain ca $leaf $ec
+        authority short short '' -addext basicConstraints=CA:TRUE,pathlen:0; authority below below short
+        for it in own plain short below; do make of-$it $it $leaf $ec; done; cat below.crt >>of-below.crt"
+    );
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    for (files, sound, refused, cause) in [
+        ("ca.crt own.crt", Some("own"), "of-own", "EndEntityUsedAsCa"),
+        ("plain.crt", None, "of-plain", "EndEntityUsedAsCa"),
+        ("short.crt", Some("of-short"), "of-below", "PathLen"),
+        ("short.crt below.crt", Some("of-short"), "of-below", "PathLen"),
+    ] {
+        port.shell(&format!("cat {files} >clients.crt"));
+        relay.reload().expect(files);
+        port.0.refuses(&format!("status {}", as_client(refused, RELAY)), &[cause]);
+        if let Some(sound) = sound {
+            port.0.run(&format!("status {}", as_client(sound, RELAY)));
+        }
+    }
+}
+
+#[test]
+fn a_random_serial_number_is_revoked_under_every_root_of_its_name() {
+    let script = format!("{AUTHORITY} authority new port ''; revoke new tos; revoke ca");
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    for files in ["ca.crt new.crt new.crl ca.crl", "new.crt ca.crt new.crl"] {
+        port.shell(&format!("cat {files} >clients.crt"));
+        relay.reload().expect(files);
+        port.0.refuses(&format!("status {}", as_client("tos", RELAY)), &["Revoked"]);
+        port.0.run(&format!("status {}", as_client("prometheus", RELAY)));
+    }
+    relay.wait_for_stderr(&["api.client_ca", "has the name of two roots"]);
+}

@@ -1,6 +1,7 @@
 //! Certificates and keys, for both sides of the API. Each refusal names its cause.
 
 mod authorities;
+mod extensions;
 mod pem;
 mod revocations;
 mod signed;

@@ -3,12 +3,16 @@
 //! webpki's own check would not do. It reads only the first list with an issuer's name, whatever key has signed that.
 //!
 //! A list holds for whatever its signer's key has issued, and for whatever was issued under its issuer's name, since an
-//! authority may get a new key (RFC 5280, 6.3.3). Only two roots of one name can be two authorities.
+//! authority may get a new key (RFC 5280, 6.3.3). Only two roots of one name can be two authorities, and
+//! only a counted serial number can be of both.
 
 use rustls::pki_types::CertificateRevocationListDer;
 use webpki::{CertRevocationList, OwnedCertRevocationList};
 
 use super::signed::{Certificate, Name, is_signed_by};
+
+/// A serial number of this many bytes is random, so only one certificate has it.
+const RANDOM_SERIAL: usize = 8;
 
 pub struct Revocations(Vec<List>);
 
@@ -16,7 +20,7 @@ struct List {
     whole: CertificateRevocationListDer<'static>,
     entries: CertRevocationList<'static>,
     issuer: Name,
-    /// The keys of the other roots of that name for which it does not speak.
+    /// The keys of the other roots of that name for which its counted serial numbers do not hold.
     spares: Vec<Vec<u8>>,
     /// Neither its signature nor its issuer's name leads to an authority in the file.
     is_stray: bool,
@@ -43,7 +47,8 @@ impl Revocations {
                 let has_list = || found.iter().any(|it| is_signed_by(it, &root.key));
                 signer.is_some_and(|signer| age > signer || (age < signer && has_list()))
             });
-            let spares = spares.map(|it| it.1.key.clone()).collect();
+            let spares =
+                spares.map(|it| it.1.key.clone()).filter(|it| !is_signed_by(whole, it)).collect();
             lists.push(List { whole: whole.clone(), entries, issuer, spares, is_stray });
         }
         Ok(Self(lists))
@@ -52,11 +57,20 @@ impl Revocations {
     /// Whether any list revokes a certificate that this key has issued.
     pub fn names(&self, certificate: &Certificate, issuers_key: &[u8]) -> bool {
         self.0.iter().any(|list| {
-            let is_spared = list.spares.iter().any(|it| it == issuers_key);
+            let is_spared = certificate.serial.len() < RANDOM_SERIAL
+                && list.spares.iter().any(|it| it == issuers_key);
             !matches!(list.entries.find_serial(&certificate.serial), Ok(None))
                 && ((list.issuer == certificate.issuer && !is_spared)
                     || is_signed_by(&list.whole, issuers_key))
         })
+    }
+
+    /// Names a list that spares a root of its issuer's name.
+    pub fn doubt(&self) -> Option<String> {
+        let number = 1 + self.0.iter().position(|it| !it.spares.is_empty())?;
+        Some(format!(
+            "list {number} of revoked certificates has the name of two roots, so a serial number of under {RANDOM_SERIAL} bytes in it holds only for the one that signed it; revoke such a certificate with its own root's key"
+        ))
     }
 
     /// Names a list that fits no authority in the file, unless the `old` file had such a list of the same issuer.

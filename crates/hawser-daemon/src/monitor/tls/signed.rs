@@ -8,6 +8,8 @@ use rustls::pki_types::{
 };
 use webpki::RawPublicKeyEntity;
 
+use super::extensions::Extensions;
+
 /// One of any version, since an authority's may be of the first.
 #[derive(Clone)]
 pub struct Certificate {
@@ -19,6 +21,7 @@ pub struct Certificate {
     not_after: UnixTime,
     /// Its SubjectPublicKeyInfo.
     pub key: Vec<u8>,
+    pub extensions: Extensions,
 }
 
 /// A distinguished name, with no regard to types of string, case or runs of spaces (RFC 5280, 7.1).
@@ -32,14 +35,15 @@ thread_local! {
 }
 
 /// A value in DER.
-struct Value<'a> {
-    whole: &'a [u8],
-    contents: &'a [u8],
+pub struct Value<'a> {
+    pub whole: &'a [u8],
+    pub contents: &'a [u8],
 }
 
 impl Certificate {
     pub fn parse(whole: &CertificateDer<'_>) -> Option<Self> {
         const VERSION_TAG: u8 = 0xa0;
+        const EXTENSIONS_TAG: u8 = 0xa3;
         let mut own =
             fields(fields(whole).next()?.whole).skip_while(|it| it.whole[0] == VERSION_TAG);
         // An algorithm comes before the issuer.
@@ -52,6 +56,9 @@ impl Certificate {
             not_before: dates.next()?.time()?,
             not_after: dates.next()?.time()?,
             key: own.next()?.whole.into(),
+            extensions: Extensions::parse(
+                own.find(|it| it.whole[0] == EXTENSIONS_TAG).map_or(&[], |it| it.contents),
+            )?,
         })
     }
 
@@ -115,12 +122,12 @@ pub fn is_signed_by(whole: &[u8], key: &[u8]) -> bool {
 }
 
 /// Those of a sequence.
-fn fields(sequence: &[u8]) -> impl Iterator<Item = Value<'_>> {
+pub fn fields(sequence: &[u8]) -> impl Iterator<Item = Value<'_>> {
     values(Value::first_of(sequence).map_or(&[][..], |it| it.contents))
 }
 
 /// Up to the first that is damaged.
-fn values(mut rest: &[u8]) -> impl Iterator<Item = Value<'_>> {
+pub fn values(mut rest: &[u8]) -> impl Iterator<Item = Value<'_>> {
     std::iter::from_fn(move || Value::first_of(rest).inspect(|it| rest = &rest[it.whole.len()..]))
 }
 
