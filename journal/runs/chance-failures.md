@@ -1,0 +1,35 @@
+# Tests that fail by chance
+
+*With stops*, a test's processes stand still for 20 to 300 ms about once a second. All runs shared 32 cores with builds and other tests.
+
+## What changed
+
+- **The open bugs' scripts** fail CI only if a rig is broken, or a bug that no timing decides has gone. CL4 has a case with two equal paths, which showed in 3 runs of 3.
+- **`scripts/test`** runs the tests in virtual time and the compilers first, and those in real time afterwards.
+- **The product:** [UP2](../bugs/fixed/UP2-stream-exceeds-its-budget.md), XT2, XT5 and FD10.
+- **Tests:** XT9, the lab's stall, a first `link_down`, and two reads that took an interruption for a time-out.
+- **Four tests accept `deadline_missed` after a certain standstill,** since that is a true outage. [A second reader](../reviews/second-reading-of-the-worst-bugs-tests.md) found the first form of that too wide.
+
+## Runs with stops
+
+| at | tests | runs of each | failed |
+| --- | --- | --- | --- |
+| 1f95b93d | 846 of `program`, without `accounts::` | 2 | 9 tests, 10 times. Each has been changed, or the product, and has then passed five runs or more |
+| 1f95b93d | 484 of twelve other programs | 2 | none |
+| 1f95b93d | `no_view_is_kinder…` | 6 more | none, so its old failure is not traced |
+| with the fixes | 189 of desks, 25 at a time on four cores, at a load of about 300 | 5 | the five below |
+| with the fixes | those five, at a load of 70 | 12 | none |
+
+## Not ended
+
+| test | where it fails | what is known |
+| --- | --- | --- |
+| `of_two_takes_if_free…` | load 300, with stops | A release with no date is `too_old`, as the manual says for 5 s after a host has stood still |
+| two of `api::counts` | the same | `late` lines. Not traced |
+| `a_driver_keeps_its_epochs…` | the same | A third epoch. Not traced |
+| `the_commands_reach_another_host…` | the same | No host answered in time |
+| the system case `restarts` | load 340 | P24 allows an epoch a fixed time to end after a restart, and counts as a safety rule |
+| `neighbours::`, `lab::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share on time. They are unchanged |
+| `interruptions::` | with stops | A child under `strace` can stay stopped |
+
+The system cases were not played with stops.
