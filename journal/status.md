@@ -8,6 +8,7 @@ This is 0.4.0, which is not released. The wire is version 5, and control version
 | --- | --- |
 | A take that is held up undoes a later assignment; repeats fail although they act | XD5, ZD8; the rests of XO12, XD4 and XD16 |
 | Messages get no number after a crash or a change of hosts | XC1, XC6, XL6, XL8, XL9, ZL9, ZL10; the rests of XC2 and XD11 |
+| A revoked client with a short serial number gets in, beside two roots of one name | the rest of ZL4 |
 | What only a host got counts as `received` | ZL7, XC4 |
 | An overloaded relay forwards nothing; a stream stays paused; a host collapses | YC1 to YC4, XS3, XS5, XS7, ST4, O9 |
 | Monitoring is too kind or too harsh | XO2, XO4, XO9 to XO11, XU4 to XU7, YO4 |
@@ -44,4 +45,4 @@ Train [the profile](decisions/profile-guided-builds.md) again before measuring: 
 - [Some still fail by chance](runs/chance-failures.md) on crowded cores, and not all have had five runs with stops.
 - Four in five fresh sets of seeds break a plain limit that 0.3.0 breaks too (CM1). `a_sender_with_a_quarter_of_its_core_keeps_some…` and `a_relay_keeps_its_bars` pass by the luck of their seeds.
 - **Looser than 0.3.0's:** a scenario file's own limits, the floor of `after_two_seconds_of_rain…`, a spare's early takeover in the lab, and one assertion of `the_misses_of_a_stall_of_the_machine_are_struck`. [An outside check](runs/check-of-0.4.md#tests-that-were-read-a-second-time) lists more.
-- Most open bugs' scripts are played only on request.
+- Most open bugs' scripts are played only on request. OG8, D11, O11 to O13, Z19, Z26, Z29, Z35, XT3, XT4, ZL8 and the rests of fixed bugs have no expected failure.

@@ -8,13 +8,13 @@
 - **`scripts/test`** runs the tests in virtual time and the compilers first, and those in real time afterwards.
 - **The product:** [UP2](../bugs/fixed/UP2-stream-exceeds-its-budget.md), XT2, XT5 and FD10.
 - **Tests:** XT9, the lab's stall, a first `link_down`, and two reads that took an interruption for a time-out.
-- **Four tests accept `deadline_missed` after a certain standstill,** since that is a true outage. [A second reader](../reviews/second-reading-of-the-worst-bugs-tests.md) found the first form of that too wide.
+- **Four tests accept `deadline_missed` after a standstill of 80 ms or a stopped child,** since that is a true outage. After one they are looser than before: nothing bounds the misses by its length. [A second reader](../reviews/second-reading-of-the-worst-bugs-tests.md) found the first form of that too wide.
 
 ## Runs with stops
 
 | at | tests | runs of each | failed |
 | --- | --- | --- | --- |
-| 1f95b93d | 846 of `program`, without `accounts::` | 2 | 9 tests, 10 times. Each has been changed, or the product, and has then passed five runs or more |
+| 1f95b93d | 846 of `program`, without `accounts::` | 2 | 9 tests, 10 times. Each has been changed, or the product or its shared code, and has then passed five runs or more |
 | 1f95b93d | 484 of twelve other programs | 2 | none |
 | 1f95b93d | `no_view_is_kinder…` | 6 more | none, so its old failure is not traced |
 | with the fixes | 189 of desks, 25 at a time on four cores, at a load of about 300 | 5 | the five below |

@@ -1,4 +1,4 @@
-//! Whether a test or its services have certainly stood still for so long that a link went down.
+//! Whether a test or its services have stood still for so long that a link may have gone down.
 
 use std::sync::Once;
 use std::sync::atomic::AtomicU32;
@@ -18,7 +18,7 @@ impl Standstills {
         Self(overslept())
     }
 
-    /// Threads that only wait for a core do not count.
+    /// Short waits for a core do not add up to one. Any stop of a child counts, since its length is not known.
     pub fn has_come(&self) -> bool {
         overslept() != self.0 || has_stopped_a_child()
     }
