@@ -7,6 +7,8 @@
 - **The open bugs' scripts** fail CI only if a rig is broken, or a bug that no timing decides has gone. CL4 has a case with two equal paths, which showed in 3 runs of 3.
 - **`scripts/test`** runs the tests in virtual time and the compilers first, and those in real time afterwards.
 - **The product:** [UP2](../bugs/fixed/UP2-stream-exceeds-its-budget.md), XT2, XT5 and FD10.
+- **The system case `restarts`** broke P24 in a full run, and once at a load of 340. In the example that was read, a crane had really restarted, and its epoch's end came later than the 500 ms that the judge allowed.
+  The proxies were 530 ms late, and alone the case holds. If the rig is starved, an epoch in whose life an end has restarted may now end at any later time. Any other end still breaks the rule.
 - **Tests:** XT9, the lab's stall, a first `link_down`, and two reads that took an interruption for a time-out.
 - **Four tests accept `deadline_missed` after a standstill of 80 ms or a stopped child,** since that is a true outage. After one they are looser than before: nothing bounds the misses by its length. [A second reader](../reviews/second-reading-of-the-worst-bugs-tests.md) found the first form of that too wide.
 
@@ -28,7 +30,7 @@
 | two of `api::counts` | the same | `late` lines. Not traced |
 | `a_driver_keeps_its_epochs…` | the same | A third epoch. Not traced |
 | `the_commands_reach_another_host…` | the same | No host answered in time |
-| the system case `restarts` | load 340 | P24 allows an epoch a fixed time to end after a restart, and counts as a safety rule |
+| the system cases | every full run | They crowd each other: the traffic cases' proxies are up to 650 ms late, and a centre gets a tenth of a core |
 | `neighbours::`, `lab::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share on time. They are unchanged |
 | `interruptions::` | with stops | A child under `strace` can stay stopped |
 

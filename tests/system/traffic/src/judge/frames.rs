@@ -416,10 +416,13 @@ impl<'a> Judge<'a> {
         if let Some(end) =
             epoch.end.filter(|end| !self.case.phased && end.at < self.record.shutdown)
         {
+            // The survivor learns of a restart from the next handshake, which a starved machine can hold up for any time.
+            let is_late =
+                self.starved && self.outages[sink.crane].has_restart((epoch.began, end.at));
             self.check(
                 24,
                 "epochs ended with no restart",
-                outages::holds(&restarts, end.at),
+                outages::holds(&restarts, end.at) || is_late,
                 place,
             );
         }

@@ -158,6 +158,11 @@ impl Outages {
         self.silences(way).into_iter().filter(restart_in).collect()
     }
 
+    /// Whether a restart has begun in this span.
+    pub fn has_restart(&self, span: Span) -> bool {
+        self.planned.iter().any(|it| it.cause == Cause::Restart && holds(&[span], it.from))
+    }
+
     /// Whether no planned fault, but for this one, comes near the span.
     pub fn alone(&self, from: u64, span: Span) -> bool {
         self.planned.iter().all(|other| {
