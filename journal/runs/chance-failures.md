@@ -8,7 +8,8 @@
 - **`scripts/test`** runs the tests in virtual time and the compilers first, and those in real time afterwards.
 - **The product:** [UP2](../bugs/fixed/UP2-stream-exceeds-its-budget.md), XT2, XT5 and FD10.
 - **The system case `restarts`** broke P24 in a full run, and once at a load of 340. In the example that was read, a crane had really restarted, and its epoch's end came later than the 500 ms that the judge allowed.
-  The proxies were 530 ms late, and alone the case holds. If the rig is starved, an epoch in whose life an end has restarted may now end at any later time. Any other end still breaks the rule.
+  The proxies were 530 ms late, and alone the case holds. If the rig is starved, an epoch one of whose own two ends has restarted may now end at any later time. Any other end still breaks the rule.
+  A second reader (a model) calls that looser: the delay has no bound, and no planted lie tests it. The second of that run's two flags was not read.
 - **Tests:** XT9, the lab's stall, a first `link_down`, and two reads that took an interruption for a time-out.
 - **Four tests accept `deadline_missed` after a standstill of 80 ms or a stopped child,** since that is a true outage. After one they are looser than before: nothing bounds the misses by its length. [A second reader](../reviews/second-reading-of-the-worst-bugs-tests.md) found the first form of that too wide.
 

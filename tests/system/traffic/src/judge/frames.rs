@@ -1,4 +1,4 @@
-//! Safety: what one client got, against what was sent. No starvation excuses any of this.
+//! Safety: what one client got, against what was sent. Starvation excuses only the time that it takes to learn of a restart.
 
 use std::collections::HashSet;
 
@@ -417,8 +417,11 @@ impl<'a> Judge<'a> {
             epoch.end.filter(|end| !self.case.phased && end.at < self.record.shutdown)
         {
             // The survivor learns of a restart from the next handshake, which a starved machine can hold up for any time.
-            let is_late =
-                self.starved && self.outages[sink.crane].has_restart((epoch.began, end.at));
+            // With a standby or a take, that restart may not have been of this epoch's ends.
+            let is_late = self.starved
+                && self.record.takes.is_empty()
+                && self.case.ends(sink.crane).len() == 2
+                && self.outages[sink.crane].has_restart((epoch.began, end.at));
             self.check(
                 24,
                 "epochs ended with no restart",
