@@ -1,267 +1,303 @@
-//! The invariants. They are judged from the commands' outcomes, the cranes' records, and what a crane would deliver.
+//! Whether the answers, and the commands that cranes get, fit one order of all commands. It sees nothing else.
+//!
+//! - A command that is *done* has acted once, before its answer. What it has ended delivers nothing after that answer.
+//! - One that is *refused* never acts.
+//! - One that is *unknown* acts once or never.
+//! - None acts after a rival that was given later and is done.
+//!
+//! It keeps every [`Reading`] of the story so far that obeys these rules. The story is wrong once none is left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use super::port::{Command, Drives, MOST_CRANES, MOST_DESKS, Port, drive, of_crane, of_desk};
 
-use hawser_wire::{Time, TimeDelta};
+/// So many commands can be under way, or unknown and still able to act.
+const MOST_OPEN: usize = 6;
 
-use super::world::{Crane, DEADLINE, Fault};
-use crate::{CommandId, Desk, Grant, Mode, NOTE_DEADLINE, Refusal, SessionStart};
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    Done,
+    Refused,
+    Unknown,
+}
 
-/// Commands that are closer than this may count in either order.
-const SAME_TIME: TimeDelta = TimeDelta::from_millis(100);
+/// What the manual lets a fault change.
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    /// A takeover or a drain, which changes no desk.
+    Moves { crane: u16, host: usize },
+    /// Its driver becomes a watcher.
+    EndsDrive(u16),
+    /// The desk has no crane.
+    Clears(u16),
+    /// The desk may lose its crane, until it is next assigned.
+    MayClear(u16),
+    /// The same for all desks of this crane.
+    MayLeave(u16),
+}
 
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub struct Judge {
-    pub breach: Option<&'static str>,
-    waiting: BTreeMap<CommandId, Command>,
-    /// Each crane's last driver, and all that any has had.
-    drivers: BTreeMap<usize, Grant>,
-    have_driven: BTreeSet<Grant>,
-    /// Each crane's grants for control, in the order in which their commands began, and those before a confirmed one.
-    granted: Vec<(u16, Grant)>,
-    outdated: BTreeSet<Grant>,
-    /// These must not drive, and why.
-    ended: BTreeMap<Grant, &'static str>,
-    /// The desk that has written under each grant, and the deadline of its last command.
-    written: BTreeMap<Grant, (u16, Time)>,
-    /// By desk, each confirmed assignment that nothing has had a right to end.
-    owed: BTreeMap<u16, (u16, Mode)>,
-    /// When the last confirmed assignment of each desk was given, and the last that gave control of each crane.
-    dates: BTreeMap<(bool, u16), Time>,
-    /// The offer of a command that has ended without its desk's word may arrive until then.
-    in_doubt_until: Time,
-    pub now: Time,
+/// What can be seen at the cranes at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Sight {
+    /// The crane would deliver what the desk wrote now.
+    pub drives: Drives,
+    /// It would deliver what the desk has written, and is still on its way.
+    pub trails: Drives,
+    pub hosts: [Option<u8>; MOST_CRANES],
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
-struct Command {
-    host: usize,
-    desk: u16,
-    to: Option<(u16, Mode)>,
-    given: Time,
-    grant: Option<Grant>,
-    /// The drive that the desk had at its start.
-    had: Option<Grant>,
-    /// Those that it had left before.
-    former: Vec<Grant>,
-    /// What the desk was owed at its start.
-    owed: Option<(u16, Mode)>,
-    /// It is for a grant that it has not made.
-    is_repeat: bool,
-    /// Something has happened since its start that may undo it.
-    is_disturbed: bool,
-    /// A command that was given later had been confirmed at its start.
-    is_old: bool,
+pub struct Judge {
+    pub breach: Option<&'static str>,
+    open: [Option<Open>; MOST_OPEN],
+    /// Sorted. With each, it has all that follow if open commands act.
+    readings: Vec<Reading>,
+    last: Sight,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Open {
+    command: Command,
+    /// It rises with the time at which commands are given. A retry has that of the first try.
+    rank: u32,
+    is_answered: bool,
+    /// A later rival is done.
+    is_barred: bool,
+}
+
+/// One choice of the commands that have acted so far, and of their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Reading {
+    port: Port,
+    /// A bit for each open command: it has acted; an earlier rival has acted after that.
+    acted: u8,
+    undone: u8,
+    /// The drives that each has ruled out.
+    rules_out: [Drives; MOST_OPEN],
+    /// Ended drives that may go on, since the news of that can be on its way. And those that may only deliver what they have written.
+    lingers: Drives,
+    trails: Drives,
+    /// Those that have begun, and have not been seen yet.
+    unseen: Drives,
+    /// A bit for each desk.
+    may_clear: u8,
 }
 
 impl Judge {
+    /// No desk has a crane.
+    pub fn new(hosts: [Option<u8>; MOST_CRANES]) -> Self {
+        Self {
+            breach: None,
+            open: Default::default(),
+            readings: vec![Reading::of(Port { hosts, ..Port::default() })],
+            last: Sight { hosts, ..Sight::default() },
+        }
+    }
+
     pub fn demand(&mut self, holds: bool, breach: &'static str) {
         self.breach = self.breach.or((!holds).then_some(breach));
     }
 
-    pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+    pub fn has_room(&self) -> bool {
+        self.open.contains(&None)
     }
 
-    pub fn begin(
-        &mut self,
-        id: CommandId,
-        (host, desk, to, if_free): (usize, u16, Option<(u16, Mode)>, bool),
-        given: Time,
-        grant: Option<Grant>,
-        own: &Desk<usize>,
-    ) {
-        let takes = to.filter(|it| it.1 == Mode::Control && !if_free).map(|it| it.0);
-        let is_disturbed = self.is_waiting() || self.now < self.in_doubt_until;
-        self.waiting.values_mut().for_each(|it| it.is_disturbed = true);
-        let owed = self.owed.get(&desk).copied();
-        self.owed
-            .retain(|&other, &mut it| other != desk && Some(it) != takes.zip(Some(Mode::Control)));
-        let control = to.filter(|it| it.1 == Mode::Control).map(|it| it.0);
-        let keys = to.map(|_| (false, desk)).into_iter().chain(control.map(|it| (true, it)));
-        let is_old = keys.filter_map(|it| self.dates.get(&it)).any(|&it| given + SAME_TIME < it);
-        let had = own.assignment().filter(|it| it.mode == Mode::Control).map(|it| it.grant);
-        let written = self.written.iter().filter(|it| it.1.0 == desk && Some(*it.0) != had);
-        let former = written.map(|it| *it.0).collect();
-        let is_repeat = self.waiting.values().any(|it| it.grant == grant)
-            || own.assignment().map(|it| it.grant) == grant
-            || grant.is_some_and(|it| self.have_driven.contains(&it));
-        self.granted.extend(control.zip(grant));
-        self.waiting.insert(
-            id,
-            Command {
-                host,
-                desk,
-                to,
-                given,
-                grant,
-                had,
-                former,
-                owed,
-                is_repeat,
-                is_disturbed,
-                is_old,
-            },
-        );
+    /// Returns the command's place, which names it until its answer.
+    pub fn give(&mut self, command: Command, rank: u32) -> usize {
+        let place = self.open.iter().position(Option::is_none).expect("it has room");
+        self.open[place] = Some(Open { command, rank, is_answered: false, is_barred: false });
+        self.widen();
+        place
     }
 
-    pub fn finish(
-        &mut self,
-        id: CommandId,
-        outcome: Result<(), Refusal>,
-        cranes: &[Crane],
-        is_heard: impl Fn(u16) -> bool,
-    ) {
-        let Some(command) = self.waiting.remove(&id) else { return };
-        let Command { desk, given, grant, had, .. } = command;
-        let is_ok = outcome.is_ok();
-        if outcome == Err(Refusal::TooOld) && !command.is_disturbed {
-            self.owed.extend(command.owed.map(|it| (desk, it)));
-        }
-        if !is_ok || !is_heard(desk) {
-            self.in_doubt_until = self.now + NOTE_DEADLINE;
-        }
-        match (command.to, is_ok) {
-            (Some((crane, mode)), true) => {
-                self.demand(!command.is_old, "an assignment has undone a later one");
-                let has_driven = grant.is_some_and(|it| self.have_driven.contains(&it));
-                self.demand(
-                    mode == Mode::Watch || has_driven,
-                    "it was confirmed without the crane's word",
+    pub fn answer(&mut self, place: usize, outcome: Outcome) {
+        let (own, bit) = (self.open[place].expect("it was given"), 1 << place);
+        match outcome {
+            Outcome::Refused => {
+                self.keep("a refused command has acted", |it| it.acted & bit == 0);
+                self.open[place] = None;
+            }
+            Outcome::Done => {
+                let is_barred = own.is_barred;
+                let (undoes, is_undone) = (
+                    "a command has undone a later one",
+                    "an earlier command has undone one that is done",
                 );
-                let own =
-                    self.granted.iter().position(|it| Some(*it) == grant.map(|it| (crane, it)));
-                let earlier = self.granted[..own.unwrap_or(0)].iter().filter(|it| it.0 == crane);
-                self.outdated.extend(earlier.map(|it| it.1));
-                let keys = [Some((false, desk)), (mode == Mode::Control).then_some((true, crane))];
-                for key in keys.into_iter().flatten().filter(|_| !command.is_disturbed) {
-                    self.dates.insert(key, given);
+                self.keep(
+                    if is_barred { undoes } else { "a command is done, and cannot have acted" },
+                    |it| it.acted & bit != 0,
+                );
+                self.keep(is_undone, |it| it.undone & bit == 0);
+                self.confirm(place, own);
+            }
+            Outcome::Unknown => self.open[place] = Some(Open { is_answered: true, ..own }),
+        }
+        self.open.iter_mut().for_each(|it| _ = it.take_if(|it| it.is_answered && it.is_barred));
+        for (place, _) in self.open.iter().enumerate().filter(|it| it.1.is_none()) {
+            self.readings.iter_mut().for_each(|it| it.forget(place));
+        }
+        self.widen();
+        self.compare(self.last, 0);
+    }
+
+    fn confirm(&mut self, place: usize, own: Open) {
+        // A desk that is moved may have written for its former crane.
+        let cut_off = match own.command {
+            Command::Assign { crane, .. } => of_crane(crane),
+            _ => Drives::MAX,
+        };
+        for reading in &mut self.readings {
+            reading.lingers &= !reading.rules_out[place];
+            reading.trails &= !(reading.rules_out[place] & cut_off);
+        }
+        self.open[place] = None;
+        for other in self.open.iter_mut().flatten() {
+            other.is_barred |= other.rank < own.rank && other.command.rivals(own.command);
+        }
+    }
+
+    pub fn note(&mut self, event: Event) {
+        self.readings.iter_mut().for_each(|it| it.suffer(event));
+        self.widen();
+    }
+
+    /// Call it after each action, and before the answers that this brings. Only a command may interrupt the `steady` drives.
+    pub fn look(&mut self, sight: Sight, steady: Drives) {
+        if sight != self.last {
+            self.compare(sight, self.last.drives & !sight.drives & steady);
+        }
+    }
+
+    fn compare(&mut self, sight: Sight, gaps: Drives) {
+        self.keep("a crane obeys a host that no command has given it", |it| {
+            it.port.hosts == sight.hosts
+        });
+        self.keep("a crane obeys a desk that no order of the commands lets drive", |it| {
+            sight.drives & !(it.port.drives() | it.lingers) == 0
+        });
+        self.keep("a crane can deliver a command after the confirmed end of its drive", |it| {
+            sight.trails & !(it.port.drives() | it.lingers | it.trails) == 0
+        });
+        self.keep("a drive has stopped for no reason", |it| {
+            gaps & it.port.drives() & !it.unseen == 0
+        });
+        self.readings.iter_mut().for_each(|it| it.see(sight.drives, gaps));
+        self.last = sight;
+        self.widen();
+    }
+
+    /// Call it once everything has been delivered and answered. No command may act later.
+    pub fn rest(&mut self, port: Port) {
+        self.demand(self.open.iter().flatten().all(|it| it.is_answered), "a command has no answer");
+        self.keep("no order of the commands leaves the desks as they are", |it| it.port == port);
+        let fits = self.readings.iter().fold(Reading::of(port), |all, it| Reading {
+            trails: all.trails | it.trails,
+            may_clear: all.may_clear | it.may_clear,
+            ..all
+        });
+        (self.open, self.readings) = (Default::default(), vec![fits]);
+        self.widen();
+    }
+
+    fn keep(&mut self, breach: &'static str, fits: impl Fn(&Reading) -> bool) {
+        self.readings.retain(fits);
+        self.demand(!self.readings.is_empty(), breach);
+    }
+
+    /// Adds all that can happen next with nothing to be seen yet.
+    fn widen(&mut self) {
+        self.readings.sort_unstable();
+        self.readings.dedup();
+        let mut left = self.readings.clone();
+        while let Some(reading) = left.pop() {
+            let acts = (0..MOST_OPEN).filter_map(|place| reading.act(place, &self.open));
+            for next in acts.chain((0..MOST_DESKS as u16).filter_map(|it| reading.clear(it))) {
+                if let Err(at) = self.readings.binary_search(&next) {
+                    self.readings.insert(at, next);
+                    left.push(next);
                 }
-                self.owed.extend(
-                    (!command.is_disturbed && !command.is_repeat).then_some((desk, (crane, mode))),
-                );
             }
-            (Some(_), false) if !command.is_repeat => {
-                self.ended.extend(grant.map(|it| (it, "a failed assignment has acted")));
-            }
-            // A host that does not hear the desk cannot know whether another host has given it another crane.
-            (None, true) if is_heard(desk) || cranes.len() == 1 => {
-                let drives = cranes
-                    .iter()
-                    .any(|it| had.is_some() && it.record.driver().map(|it| it.1) == had);
-                self.demand(
-                    !drives || command.is_disturbed,
-                    "a release was confirmed without the crane's word",
-                );
-                let mut obeyed = cranes.iter().filter_map(|it| Some(it.record.driver()?.1));
-                self.demand(
-                    !obeyed
-                        .any(|it| command.former.contains(&it) && self.now <= self.written[&it].1),
-                    "a former crane can deliver a command after a confirmed release",
-                );
-                self.ended.extend(had.map(|it| (it, "a command has followed a confirmed release")));
-            }
-            _ => {}
         }
     }
+}
 
-    pub fn note_fault(&mut self, fault: Fault) {
-        let ends_drive = match fault {
-            Fault::Session { start: SessionStart::Continued, .. } => None,
-            Fault::Session { crane, .. } | Fault::Unlisted(crane) => {
-                self.owed.values_mut().filter(|it| it.0 == crane).for_each(|it| it.1 = Mode::Watch);
-                Some(crane)
+impl Reading {
+    fn of(port: Port) -> Self {
+        Self { port, ..Self::default() }
+    }
+
+    fn act(mut self, place: usize, open: &[Option<Open>]) -> Option<Self> {
+        let own = open[place].filter(|it| !it.is_barred && self.acted >> place & 1 == 0)?;
+        let before = self.port.drives();
+        self.rules_out[place] = self.port.obey(own.command)?;
+        for (index, other) in open.iter().enumerate() {
+            if other.is_some_and(|it| own.rank < it.rank && own.command.rivals(it.command)) {
+                self.undone |= self.acted & 1 << index;
             }
-            Fault::CraneRestarts(crane) => {
-                self.owed.retain(|_, it| it.0 != crane);
-                self.dates.remove(&(true, crane));
-                Some(crane)
+        }
+        self.acted |= 1 << place;
+        self.may_clear &= !own.command.desk().map_or(0, |it| 1 << it);
+        self.follow(before);
+        Some(self)
+    }
+
+    fn clear(mut self, desk: u16) -> Option<Self> {
+        let before = self.port.drives();
+        (self.may_clear >> desk & 1 == 1).then(|| {
+            (self.port.desks[usize::from(desk)], self.may_clear) =
+                (None, self.may_clear & !(1 << desk));
+            self.follow(before);
+            self
+        })
+    }
+
+    /// The port has changed from these drives.
+    fn follow(&mut self, before: Drives) {
+        let drives = self.port.drives();
+        self.lingers = (self.lingers | before) & !drives;
+        self.trails = (self.trails | before) & !drives;
+        self.unseen = (self.unseen | !before) & drives;
+        self.rules_out.iter_mut().for_each(|it| *it &= !drives);
+    }
+
+    fn suffer(&mut self, event: Event) {
+        let before = self.port.drives();
+        match event {
+            Event::Moves { crane, host } => self.port.hosts[usize::from(crane)] = Some(host as u8),
+            Event::EndsDrive(crane) => {
+                self.port.end_drive(crane);
+                self.follow(before);
+                self.lingers &= !of_crane(crane);
+                self.trails &= !of_crane(crane);
             }
-            Fault::DeskRestarts(desk) => {
-                self.owed.remove(&desk);
-                self.dates.remove(&(false, desk));
-                None
+            Event::Clears(desk) => {
+                self.port.desks[usize::from(desk)] = None;
+                self.follow(before);
+                self.lingers &= !of_desk(desk);
             }
-            Fault::HostRestarts(host) => {
-                if self.waiting.extract_if(.., |_, it| it.host == host).count() > 0 {
-                    self.in_doubt_until = self.now + NOTE_DEADLINE;
+            Event::MayClear(desk) => self.may_clear |= 1 << desk,
+            Event::MayLeave(crane) => {
+                for (desk, own) in self.port.desks.iter().enumerate() {
+                    self.may_clear |=
+                        u8::from(own.is_some_and(|it| u16::from(it.0) == crane)) << desk;
                 }
-                None
-            }
-            Fault::LinkDown { .. } | Fault::TimePasses => None,
-        };
-        self.waiting.values_mut().for_each(|it| it.is_disturbed = true);
-        let driver = ends_drive.and_then(|it| self.drivers.get(&usize::from(it)));
-        self.ended
-            .extend(driver.map(|&it| (it, "a drive has outlasted a take, a release or a restart")));
-    }
-
-    /// The crane has left a host's file.
-    pub fn note_edit(&mut self, crane: u16) {
-        self.owed.retain(|_, it| it.0 != crane);
-    }
-
-    /// The caller of a direct assignment that fails is held until its offer is void, so only a later command forbids this.
-    pub fn note_commit(&mut self, grant: Grant) {
-        self.demand(!self.have_driven.contains(&grant), "a grant has committed twice");
-        self.demand(!self.outdated.contains(&grant), "a grant has committed over a later command");
-    }
-
-    /// Call it after each action, with the crane and the grant of each desk that drives, and a bit for each direct desk.
-    pub fn look(&mut self, cranes: &[Crane], drives: &[(u16, (u16, Grant))], direct: u8) {
-        let mut owed =
-            self.owed.iter().filter(|it| it.1.1 == Mode::Control && direct >> it.0 & 1 == 1);
-        let all_drive = owed.all(|(desk, _)| drives.iter().any(|it| it.0 == *desk));
-        self.demand(all_drive, "a direct drive has had a gap");
-        for (index, crane) in cranes.iter().enumerate() {
-            if let Some((_, grant)) = crane.record.driver()
-                && self.drivers.insert(index, grant) != Some(grant)
-            {
-                let is_new = self.have_driven.insert(grant);
-                self.demand(is_new, "an ended grant has returned");
             }
         }
-        for &(desk, (crane, grant)) in drives {
-            let is_driver = cranes[usize::from(crane)].record.driver() == Some((desk, grant));
-            self.demand(is_driver, "a crane obeys a desk that is not its driver");
-            self.breach = self.breach.or(self.ended.get(&grant).copied());
-            self.written.insert(grant, (desk, self.now + DEADLINE));
+    }
+
+    /// An ended drive never returns after a gap, or after the next of its desk or its crane.
+    fn see(&mut self, drives: Drives, gaps: Drives) {
+        let seen = drives & self.port.drives();
+        (self.lingers, self.unseen) = (self.lingers & !gaps, self.unseen & !seen);
+        for desk in 0..MOST_DESKS as u16 {
+            for crane in (0..MOST_CRANES as u16).filter(|&it| seen & drive(desk, it) != 0) {
+                self.lingers &= !(of_desk(desk) | of_crane(crane));
+                self.trails &= !of_crane(crane);
+            }
         }
     }
 
-    /// Call it once everything has been delivered.
-    pub fn look_at_rest(
-        &self,
-        cranes: &[Crane],
-        desks: &[Desk<usize>],
-        drives: &[Option<(u16, Grant)>],
-    ) -> Option<&'static str> {
-        let has_it = |(&desk, &(crane, mode)): (&u16, &(u16, Mode))| {
-            let own = &desks[usize::from(desk)];
-            own.assignment().is_some_and(|it| it.crane == crane)
-                && (mode == Mode::Watch || drives[usize::from(desk)].is_some())
-        };
-        let is_true = |(desk, drive): (&Desk<usize>, &Option<_>)| {
-            desk.assignment()
-                .is_none_or(|it| desk.is_served() && (it.mode == Mode::Control) == drive.is_some())
-        };
-        let is_listed = |(number, desk): (u16, &Desk<usize>)| {
-            desk.assignment().is_none_or(|it| {
-                cranes[usize::from(it.crane)].record.grant_of(number) == Some(it.grant)
-            })
-        };
-        let mut drivers = cranes.iter().filter_map(|it| it.record.driver());
-        [
-            (!self.is_waiting(), "a command has no outcome"),
-            ((0..).zip(desks).all(is_listed), "a desk gets a crane that does not list it"),
-            (self.owed.iter().all(has_it), "a desk has not followed its crane"),
-            (desks.iter().zip(drives).all(is_true), "a desk has a crane, and does not get that"),
-            (
-                drivers.all(|it| drives[usize::from(it.0)].is_some_and(|own| own.1 == it.1)),
-                "a crane is not free, and nobody drives it",
-            ),
-        ]
-        .into_iter()
-        .find_map(|(holds, breach)| (!holds).then_some(breach))
+    fn forget(&mut self, place: usize) {
+        self.acted &= !(1 << place);
+        self.undone &= !(1 << place);
+        self.rules_out[place] = 0;
     }
 }

@@ -4,16 +4,13 @@
 //! Any wire may stall for any time, so a host may act on a session that its crane has long left. `world` has the parties
 //! and the wires between them, and `judge` the invariants.
 
-mod answers;
-mod edits;
 mod judge;
-mod stories;
+mod port;
 mod world;
 
 use stateright::{Checker, Model, Property};
 
 use self::world::{Action, Fault, World};
-use crate::SessionStart::Continued;
 
 /// So many commands, faults and stalls come, each at any time. Otherwise the wires take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -69,7 +66,7 @@ impl Model for Search {
             }
             Move::Resume(wire) => next.stalled &= !(1 << wire),
             Move::Act(action) => {
-                next.left.commands -= u8::from(matches!(action, Action::Command { .. }));
+                next.left.commands -= u8::from(matches!(action, Action::Give { .. }));
                 next.left.faults -= u8::from(matches!(action, Action::Fault(_)));
                 next.world.act(action);
             }
@@ -132,7 +129,6 @@ fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
         }
         // Most faults end a drive, and then no desk has anything to follow.
         let is_harsh = |it: &Action| match it {
-            Action::Fault(Fault::Session { start, .. }) => *start != Continued,
             Action::Fault(fault) => matches!(
                 fault,
                 Fault::CraneRestarts(_) | Fault::DeskRestarts(_) | Fault::Unlisted(_)
@@ -171,6 +167,7 @@ fn long_random_stories_hold() {
     let stories = std::env::var("HAWSER_STORIES").map_or(20_000, |it| it.parse().unwrap());
     let first: u64 = std::env::var("HAWSER_FIRST_STORY").map_or(0, |it| it.parse().unwrap());
     let (mut confirmed, mut followed) = (0, 0);
+    let mut breaches = std::collections::BTreeMap::<_, Vec<_>>::new();
     for seed in first..first + stories {
         let mut dice = fastrand::Rng::with_seed(seed);
         let direct = [0, dice.u8(..8), 7][dice.usize(..3)];
@@ -179,15 +176,23 @@ fn long_random_stories_hold() {
         let story = random_story(&mut world, &mut dice);
         if let Some(breach) = world.heal() {
             let is_driven = start.drive_of(0).is_some();
-            panic!(
-                "seed {seed}, direct: {direct:b}, driven: {is_driven}: {breach}: {:?}",
-                shorten(&start, story, breach)
-            );
+            let all = breaches.entry(breach).or_default();
+            let story = if all.len() < 40 { shorten(&start, story, breach) } else { story };
+            all.push((
+                story.len(),
+                format!("seed {seed}, direct: {direct:b}, driven: {is_driven}: {story:?}"),
+            ));
         }
         (confirmed, followed) = (confirmed + world.counts.0.0, followed + world.counts.0.1);
     }
     println!(
         "{confirmed} commands were confirmed, and desks followed their cranes {followed} times"
     );
+    for (breach, all) in &mut breaches {
+        all.sort();
+        println!("{breach}: {} stories", all.len());
+        all.iter().take(14).for_each(|it| println!("    {}", it.1));
+    }
+    assert!(breaches.is_empty());
     assert!(confirmed > stories && followed > stories / 4);
 }

@@ -6,7 +6,8 @@ use std::hash::{Hash, Hasher};
 use hawser_wire::format::record::{Answer, Question};
 use hawser_wire::{Console, PublicKey, Time, TimeDelta};
 
-use super::judge::Judge;
+use super::judge::{Event, Judge, Outcome, Sight};
+use super::port::{self, Command, Drives, Port};
 use crate::SessionStart::{self, Afresh, Continued, Taken};
 use crate::{
     Assign, COMMAND_WITHIN, Cause, Claim, Desk, Direct, Drive, Effect, Given, Grant, Host, Mode,
@@ -15,9 +16,8 @@ use crate::{
 
 const HOSTS: usize = 2;
 const KEY: PublicKey = PublicKey([0; 32]);
-/// Each command comes this long after the last. One that was held up was given before that last.
+/// Each command is given this long after the last.
 const BETWEEN_COMMANDS: TimeDelta = TimeDelta::from_millis(150);
-const HELD_UP_FOR: TimeDelta = TimeDelta::from_millis(400);
 /// That of the desks' commands.
 pub const DEADLINE: TimeDelta = TimeDelta::from_millis(400);
 
@@ -33,8 +33,24 @@ pub struct World {
     names: u64,
     last_wire: usize,
     pub judge: Judge,
+    requests: Vec<Request>,
+    /// Their answers, until the judge has looked.
+    answers: Vec<(usize, Outcome)>,
+    /// Each desk's commands on their way: the crane, the grant, and their last deadline.
+    written: Vec<(u16, u16, Grant, Time)>,
+    /// No fault and no take has come since it was last at rest.
+    is_calm: bool,
     /// Of confirmed commands and of desks that have followed, and the last outcome.
     pub counts: Counts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Request {
+    place: usize,
+    host: usize,
+    command: Command,
+    given_at: Time,
+    has_arrived: bool,
 }
 
 /// It is no part of the state.
@@ -48,6 +64,9 @@ pub struct Crane {
     session: (usize, u64),
     /// The origin of its epochs, and the host's count of that renewal.
     epochs: (u16, u64),
+    is_released: bool,
+    /// When its last take or release was given.
+    obeyed: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -91,11 +110,11 @@ pub enum Action {
     Reconnect(usize, u16),
     /// A desk's own connection to its crane is confirmed.
     Connect(u16),
-    Command {
+    /// A request that was held up reaches its host.
+    Arrive(usize),
+    Give {
         host: usize,
-        desk: u16,
-        to: Option<(u16, Mode)>,
-        if_free: bool,
+        command: Command,
         is_held_up: bool,
     },
     Fault(Fault),
@@ -106,7 +125,6 @@ pub enum Fault {
     Session {
         crane: u16,
         host: usize,
-        start: SessionStart,
     },
     CraneRestarts(u16),
     HostRestarts(usize),
@@ -134,7 +152,8 @@ impl Action {
             Self::FromDesk(host, it) => (4, host, it),
             Self::Reconnect(host, it) => (5, host, it),
             Self::Connect(it) => (6, 0, it),
-            Self::Command { .. } | Self::Fault(_) => (7, 0, 0),
+            Self::Arrive(it) => (7, 0, it as u16),
+            Self::Give { .. } | Self::Fault(_) => (7, 0, 7),
         };
         kind * 8 + host * 4 + usize::from(other)
     }
@@ -143,7 +162,13 @@ impl Action {
 impl World {
     /// If it `is_driven`, the first desk drives the first crane.
     pub fn new(cranes: u16, (desks, direct): (u16, u8), is_driven: bool) -> Self {
-        let crane = |it| Crane { record: Record::new(it), session: (0, 0), epochs: (NOBODY, 0) };
+        let crane = |it| Crane {
+            record: Record::new(it),
+            session: (0, 0),
+            epochs: (NOBODY, 0),
+            is_released: false,
+            obeyed: Time::default(),
+        };
         let mut world = Self {
             now: Time::default() + TimeDelta::from_secs(10),
             cranes: (0..cranes.into()).map(crane).collect(),
@@ -152,13 +177,23 @@ impl World {
             direct,
             names: 10,
             last_wire: 0,
-            judge: Judge::default(),
+            judge: Judge::new([0, 1].map(|it| (it < cranes).then_some(0))),
+            requests: vec![],
+            answers: vec![],
+            written: vec![],
+            is_calm: true,
             counts: Counts::default(),
         };
         world.heal();
         if is_driven {
-            let to = Some((0, Mode::Control));
-            world.act(Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false });
+            let command = Command::Assign {
+                desk: 0,
+                crane: 0,
+                mode: Mode::Control,
+                if_free: false,
+                may_end_drive: true,
+            };
+            world.act(Action::Give { host: 0, command, is_held_up: false });
             world.heal();
             assert!(world.drive_of(0).is_some());
         }
@@ -171,7 +206,9 @@ impl World {
 
     fn is_in_session(&self, host: usize, crane: u16) -> bool {
         let (own, name) = self.cranes[usize::from(crane)].session;
-        own == host && self.hosts[host].cranes[usize::from(crane)].session == Some(name)
+        own == host
+            && !self.cranes[usize::from(crane)].is_released
+            && self.hosts[host].cranes[usize::from(crane)].session == Some(name)
     }
 
     pub fn deliveries(&self, actions: &mut Vec<Action>) {
@@ -186,7 +223,7 @@ impl World {
             match self.is_in_session(host, crane) {
                 true => actions.extend(has_work.then_some(Action::ToCrane(host, crane))),
                 false => actions.extend(
-                    (link.session.is_some() || own.session.0 == host)
+                    (link.session.is_some() || (own.session.0 == host && !own.is_released))
                         .then_some(Action::Notice(host, crane)),
                 ),
             }
@@ -202,6 +239,9 @@ impl World {
             );
             actions.extend((host == 0 && self.is_offered(desk)).then_some(Action::Connect(desk)));
         }
+        actions.extend(
+            self.requests.iter().filter(|it| !it.has_arrived).map(|it| Action::Arrive(it.place)),
+        );
     }
 
     fn is_offered(&self, desk: u16) -> bool {
@@ -232,21 +272,37 @@ impl World {
     }
 
     pub fn commands(&self, actions: &mut Vec<Action>) {
+        let mut all = Vec::new();
         for (host, desk) in self.links(self.desks.len()) {
-            let cranes = (0..self.cranes.len() as u16)
-                .filter(|&it| self.hosts[host].cranes[usize::from(it)].session.is_some());
-            let kinds = [(Mode::Control, false), (Mode::Control, true), (Mode::Watch, false)];
-            let all = cranes
-                .flat_map(|crane| kinds.map(|(mode, if_free)| (Some((crane, mode)), if_free)));
-            for (to, if_free) in all.chain([(None, false)]) {
-                actions.extend([false, true].map(|is_held_up| Action::Command {
-                    host,
-                    desk,
-                    to,
-                    if_free,
-                    is_held_up,
-                }));
+            for crane in (0..self.cranes.len() as u16)
+                .filter(|&it| self.hosts[host].cranes[usize::from(it)].session.is_some())
+            {
+                for (mode, if_free, may_end_drive) in [
+                    (Mode::Control, false, true),
+                    (Mode::Control, true, true),
+                    (Mode::Watch, false, true),
+                    (Mode::Watch, false, false),
+                ] {
+                    all.push((host, Command::Assign { desk, crane, mode, if_free, may_end_drive }));
+                }
             }
+            all.extend(
+                [true, false].map(|may_end_drive| (host, Command::Release { desk, may_end_drive })),
+            );
+        }
+        for (host, crane) in self.links(self.cranes.len()) {
+            all.extend(
+                [true, false]
+                    .map(|keeps_driver| (host, Command::Take { crane, host, keeps_driver })),
+            );
+            all.push((host, Command::Free { crane, host }));
+        }
+        for (host, command) in all.into_iter().filter(|_| self.judge.has_room()) {
+            actions.extend([false, true].map(|is_held_up| Action::Give {
+                host,
+                command,
+                is_held_up,
+            }));
         }
     }
 
@@ -254,10 +310,10 @@ impl World {
         let mut faults =
             Vec::from_iter((0..HOSTS).map(Fault::HostRestarts).chain([Fault::TimePasses]));
         for (host, crane) in self.links(self.cranes.len()) {
-            let is_other = self.cranes[usize::from(crane)].session.0 != host;
-            let starts =
-                [Continued, Taken, Afresh].into_iter().filter(|it| is_other || *it != Taken);
-            faults.extend(starts.map(|start| Fault::Session { crane, host, start }));
+            faults.extend(
+                (!self.cranes[usize::from(crane)].is_released)
+                    .then_some(Fault::Session { crane, host }),
+            );
             faults.extend(
                 [Fault::CraneRestarts(crane), Fault::Unlisted(crane)]
                     .into_iter()
@@ -294,12 +350,22 @@ impl World {
                 let own = &mut self.cranes[usize::from(crane)];
                 assert!(own.record.commit(self.now, grant));
                 own.close_foreign_epochs();
-                self.judge.note_commit(grant);
             }
-            Action::Command { host, desk, to, if_free, is_held_up } => {
+            Action::Arrive(place) => self.arrive(place),
+            Action::Give { host, command, is_held_up } => {
                 self.pass(BETWEEN_COMMANDS);
-                let given = self.now - if is_held_up { HELD_UP_FOR } else { TimeDelta::ZERO };
-                self.command((host, desk, to, if_free), given.into(), true)
+                self.conclude();
+                let place = self.judge.give(command, (self.now.as_nanos() / 1_000_000) as u32);
+                self.requests.push(Request {
+                    place,
+                    host,
+                    command,
+                    given_at: self.now,
+                    has_arrived: false,
+                });
+                if !is_held_up {
+                    self.arrive(place);
+                }
             }
             Action::Fault(fault) => self.fail(fault),
         }
@@ -322,18 +388,34 @@ impl World {
                 self.send_offer(host, desk);
             }
         }
-        let drives = Vec::from_iter(
-            (0..self.desks.len() as u16).filter_map(|it| Some((it, self.drive_of(it)?))),
-        );
-        self.judge.look(&self.cranes, &drives, self.direct);
-        for (host, desk) in self.links(self.desks.len()) {
-            let rules = &self.hosts[host].rules;
-            let is_driver = |crane| rules.drivers().any(|it| it == (crane, desk));
-            self.judge.demand(
-                rules.driven(desk).is_none_or(is_driver),
-                "a host joins a desk that is not the driver",
-            );
+        let (mut sight, mut steady) = (Sight::default(), 0);
+        for desk in 0..self.desks.len() as u16 {
+            if let Some((crane, grant)) = self.drive_of(desk) {
+                sight.drives |= port::drive(desk, crane);
+                self.written.retain(|it| it.2 != grant);
+                self.written.push((desk, crane, grant, self.now + DEADLINE));
+            }
+            if self.is_calm || self.direct >> desk & 1 == 1 {
+                steady |= port::of_desk(desk);
+            }
         }
+        let (cranes, now) = (&self.cranes, self.now);
+        self.written.retain(|&(desk, crane, grant, until)| {
+            now <= until && cranes[usize::from(crane)].record.driver() == Some((desk, grant))
+        });
+        sight.trails = self.written.iter().fold(0, |all: Drives, it| all | port::drive(it.0, it.1));
+        sight.hosts = self.hosts_obeyed();
+        self.judge.look(sight, steady);
+        for (place, outcome) in std::mem::take(&mut self.answers) {
+            self.requests.retain(|it| it.place != place);
+            self.counts.0.0 += u64::from(outcome == Outcome::Done);
+            self.judge.answer(place, outcome);
+        }
+    }
+
+    fn hosts_obeyed(&self) -> [Option<u8>; 2] {
+        [0, 1]
+            .map(|it| self.cranes.get(it).filter(|it| !it.is_released).map(|it| it.session.0 as u8))
     }
 
     /// The crane that would deliver a command which the desk wrote now, and the desk's grant.
@@ -358,61 +440,42 @@ impl World {
     /// Delivers everything, and lets the commands time out. Returns the first breach of all time.
     pub fn heal(&mut self) -> Option<&'static str> {
         for has_waited in [false, true] {
-            if has_waited && !self.judge.is_waiting() {
-                break;
-            } else if has_waited {
-                self.act(Action::Fault(Fault::TimePasses));
+            if has_waited {
+                for crane in 0..self.cranes.len() as u16 {
+                    if self.cranes[usize::from(crane)].is_released {
+                        self.act(Action::Fault(Fault::Session { crane, host: 0 }));
+                    }
+                }
+                if !self.requests.is_empty() {
+                    self.act(Action::Fault(Fault::TimePasses));
+                }
             }
             for round in 0.. {
                 match self.next_delivery(0) {
                     // A host answers no claim in the last half second of a command.
-                    Some(_) if round > 1_000 && self.judge.is_waiting() && !has_waited => break,
+                    Some(_) if round > 1_000 && !self.requests.is_empty() && !has_waited => break,
                     Some(_) if round > 1_000 => return Some("it never comes to rest"),
                     Some(action) => self.act(action),
                     None => break,
                 }
             }
         }
-        let drives = Vec::from_iter((0..self.desks.len() as u16).map(|it| self.drive_of(it)));
-        self.judge.breach.or_else(|| self.judge.look_at_rest(&self.cranes, &self.desks, &drives))
-    }
-
-    /// What a host's rules are told when it releases a crane.
-    pub fn release_crane(&mut self, host: usize, crane: u16) {
-        self.judge.note_fault(Fault::Session { crane, host, start: Afresh });
-        self.cranes[usize::from(crane)].record.begin_session(Afresh);
-        self.cranes[usize::from(crane)].close_foreign_epochs();
-        self.hosts[host].rules.note_crane_released(crane);
-        self.hosts[host].rules.end_crane_session(crane);
-    }
-
-    /// A host gets a file with or without the first crane, by a reload or a restart. Cut their wires while it has none.
-    pub fn edit_file(&mut self, host: usize, has_crane: bool, restarts: bool) {
-        if restarts {
-            self.fail(Fault::HostRestarts(host));
+        let mut port = Port { hosts: self.hosts_obeyed(), ..Port::default() };
+        for (number, desk) in (0..).zip(&self.desks) {
+            let drives = self.drive_of(number).is_some();
+            let Some(own) = desk.assignment() else { continue };
+            port.desks[usize::from(number)] = Some((own.crane as u8, drives));
+            self.judge.demand(
+                desk.is_served() && drives == (own.mode == Mode::Control),
+                "a desk has a crane, and does not get that",
+            );
         }
-        let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
-        if has_crane {
-            rules.set_loading(true);
-            rules.add_crane(0, "");
-            rules.set_loading(false);
-        } else {
-            self.judge.note_edit(0);
-            (cranes[0].session, cranes[0].question, cranes[0].reply) = Default::default();
-            rules.remove_crane(0);
-        }
-        self.conclude();
-    }
-
-    /// A host's reload starts its connection to a desk anew.
-    pub fn reconnect_by_reload(&mut self, host: usize, desk: u16) {
-        let rules = &mut self.hosts[host].rules;
-        rules.set_loading(true);
-        rules.remove_desk(desk);
-        rules.add_desk(desk, true, Some(0));
-        rules.set_loading(false);
-        *self.link(host, desk) = ToDesk { is_broken: true, ..ToDesk::default() };
-        self.conclude();
+        let is_driven = |(desk, grant)| self.drive_of(desk).is_some_and(|it| it.1 == grant);
+        let all_are_driven = self.cranes.iter().filter_map(|it| it.record.driver()).all(is_driven);
+        self.judge.demand(all_are_driven, "a crane is not free, and nobody drives it");
+        self.judge.rest(port);
+        self.is_calm = true;
+        self.judge.breach
     }
 
     fn link(&mut self, host: usize, desk: u16) -> &mut ToDesk {
@@ -454,7 +517,7 @@ impl World {
         let link = &mut end.cranes[usize::from(crane)];
         (link.session, link.question, link.reply) = Default::default();
         end.rules.end_crane_session(crane);
-        if own.session.0 == host {
+        if own.session.0 == host && !own.is_released {
             self.names += 1;
             (own.session.1, own.epochs, link.session) =
                 (self.names, (NOBODY, u64::MAX), Some(self.names));
@@ -473,23 +536,24 @@ impl World {
         self.desks[usize::from(desk)].set_link_down(host, false);
     }
 
-    pub fn command(
-        &mut self,
-        (host, desk, to, if_free): (usize, u16, Option<(u16, Mode)>, bool),
-        given: Given,
-        may_end_drive: bool,
-    ) {
-        self.names += 1;
-        let (rules, date, id) = (&mut self.hosts[host].rules, given.into(), self.names);
-        let fails_at = self.now + COMMAND_WITHIN;
-        let started = match to {
-            Some((crane, mode)) => {
+    fn arrive(&mut self, place: usize) {
+        let request = self.requests.iter_mut().find(|it| it.place == place).expect("it was listed");
+        request.has_arrived = true;
+        let Request { host, command, given_at, .. } = *request;
+        let (rules, date, id) =
+            (&mut self.hosts[host].rules, Given::from(given_at).into(), place as u64);
+        let (fails_at, is_late) =
+            (self.now + COMMAND_WITHIN, self.now > given_at + crate::STARTS_WITHIN);
+        let started = match command {
+            Command::Assign { .. } | Command::Take { .. } if is_late => Err(Refusal::TooOld),
+            Command::Assign { desk, crane, mode, if_free, may_end_drive } => {
+                let direct = (self.direct >> desk & 1 == 1)
+                    .then_some(Direct { key: KEY, distance: TimeDelta::ZERO });
                 let command = Assign {
                     desk,
                     crane,
                     mode,
-                    direct: (self.direct >> desk & 1 == 1)
-                        .then_some(Direct { key: KEY, distance: TimeDelta::ZERO }),
+                    direct,
                     if_free,
                     may_end_drive,
                     hears_crane: true,
@@ -499,24 +563,47 @@ impl World {
                 };
                 rules.assign(self.now, id, command, |_| true)
             }
-            None => rules.release(self.now, id, Release { desk, may_end_drive, date, fails_at }),
+            Command::Release { desk, may_end_drive } => {
+                rules.release(self.now, id, Release { desk, may_end_drive, date, fails_at })
+            }
+            Command::Take { crane, .. } | Command::Free { crane, .. }
+                if given_at < self.cranes[usize::from(crane)].obeyed =>
+            {
+                Err(Refusal::TooOld)
+            }
+            Command::Take { crane, keeps_driver, .. } => {
+                let own = &mut self.cranes[usize::from(crane)];
+                own.obeyed = given_at;
+                if own.is_released || own.session.0 != host {
+                    self.begin_session(crane, host, if keeps_driver { Continued } else { Taken });
+                }
+                self.answers.push((place, Outcome::Done));
+                Ok(())
+            }
+            Command::Free { crane, .. } if self.is_in_session(host, crane) => {
+                let own = &mut self.cranes[usize::from(crane)];
+                (own.obeyed, own.is_released, self.is_calm) = (given_at, true, false);
+                own.record.begin_session(Afresh);
+                own.close_foreign_epochs();
+                self.hosts[host].rules.note_crane_released(crane);
+                self.notice(host, crane);
+                self.answers.push((place, Outcome::Done));
+                Ok(())
+            }
+            Command::Free { .. } => Err(Refusal::CraneUnheard),
         };
-        self.counts.1 = started.err().map(Err);
-        if started.is_ok() {
-            let grant = to.and_then(|_| rules.assignment(desk).map(|it| it.grant));
-            self.judge.begin(
-                id,
-                (host, desk, to, if_free),
-                given.latest,
-                grant,
-                &self.desks[usize::from(desk)],
-            );
-        }
+        self.answers.extend(started.err().map(|_| (place, Outcome::Refused)));
+    }
+
+    fn begin_session(&mut self, crane: u16, host: usize, start: SessionStart) {
+        let own = &mut self.cranes[usize::from(crane)];
+        (own.session.0, own.is_released, self.is_calm) = (host, false, false);
+        self.notice(host, crane);
+        self.cranes[usize::from(crane)].record.begin_session(start);
     }
 
     pub fn pass(&mut self, time: TimeDelta) {
         self.now += time;
-        self.judge.now = self.now;
         for (host, desk) in self.links(self.desks.len()) {
             let now = self.now;
             self.link(host, desk).offers.retain(|it| now < it.1 + NOTE_DEADLINE);
@@ -528,18 +615,25 @@ impl World {
 
     fn fail(&mut self, fault: Fault) {
         self.names += 1;
-        self.judge.note_fault(fault);
+        self.is_calm = false;
         match fault {
-            Fault::Session { crane, host, start } => {
-                self.cranes[usize::from(crane)].session.0 = host;
-                self.notice(host, crane);
-                self.cranes[usize::from(crane)].record.begin_session(start);
+            Fault::Session { crane, host } => {
+                self.judge.note(Event::Moves { crane, host });
+                self.begin_session(crane, host, Continued);
             }
             Fault::CraneRestarts(crane) => {
+                self.judge.note(Event::EndsDrive(crane));
+                self.judge.note(Event::MayLeave(crane));
                 let own = &mut self.cranes[usize::from(crane)];
                 (own.record, own.session.1) = (Record::new(self.names), self.names);
             }
             Fault::HostRestarts(host) => {
+                self.answers.extend(
+                    self.requests
+                        .iter()
+                        .filter(|it| it.host == host && it.has_arrived)
+                        .map(|it| (it.place, Outcome::Unknown)),
+                );
                 let (old, new) =
                     (&self.hosts[host], (self.cranes.len() as u16, self.desks.len() as u16));
                 let mut end = HostEnd::new(self.names << 32, new.0, new.1);
@@ -550,6 +644,7 @@ impl World {
                 self.hosts[host] = end;
             }
             Fault::DeskRestarts(desk) => {
+                self.judge.note(Event::Clears(desk));
                 self.desks[usize::from(desk)] = with_hosts(Desk::restarted(self.now));
                 for host in 0..HOSTS {
                     self.link(host, desk).is_broken = true;
@@ -564,6 +659,7 @@ impl World {
                 }
             }
             Fault::Unlisted(crane) => {
+                self.judge.note(Event::EndsDrive(crane));
                 let own = &mut self.cranes[usize::from(crane)];
                 own.record.keep_grants_of(|_| false);
                 own.close_foreign_epochs();
@@ -574,7 +670,7 @@ impl World {
 
     fn carry_out(&mut self, host: usize) {
         while let Some(effect) = self.hosts[host].rules.poll_effect() {
-            let HostEnd { rules, cranes, desks } = &mut self.hosts[host];
+            let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
             match effect {
                 Effect::Renew { crane, origin, .. } => {
                     let link = &mut cranes[usize::from(crane)];
@@ -588,12 +684,12 @@ impl World {
                 }
                 Effect::Tell { desk } => self.send_offer(host, desk),
                 Effect::Done { command, outcome } => {
-                    self.counts.0.0 += u64::from(outcome.is_ok());
-                    self.counts.1 = Some(outcome);
-                    let is_heard = |desk: u16| {
-                        desks[usize::from(desk)].is_answering() && rules.has_word_of(desk)
+                    let outcome = match outcome {
+                        Ok(()) => Outcome::Done,
+                        Err(Refusal::Ended(_) | Refusal::DeskUnheard) => Outcome::Unknown,
+                        Err(_) => Outcome::Refused,
                     };
-                    self.judge.finish(command, outcome, &self.cranes, is_heard);
+                    self.answers.push((command as usize, outcome));
                 }
                 Effect::Changed { cause: Cause::Followed, is_new: true, .. } => {
                     self.counts.0.1 += 1
@@ -654,12 +750,6 @@ impl HostEnd {
             cranes,
             desks: vec![ToDesk { is_broken: true, ..ToDesk::default() }; desks.into()],
         }
-    }
-}
-
-impl ToDesk {
-    fn is_answering(&self) -> bool {
-        !self.is_broken && !self.is_down[0]
     }
 }
 
