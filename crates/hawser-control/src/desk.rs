@@ -1,11 +1,13 @@
 //! A desk's side: it holds one grant at most, and takes its crane's streams from whichever host has last offered them.
+//!
+//! It compares no dates. It tells each host a revision, and obeys that host's command only in the revision that it names.
 
 use std::collections::BTreeMap;
 
 use hawser_wire::{Time, TimeDelta};
 
-use crate::note::{Age, Holding, Service, Stay, Terms, Verb};
-use crate::{Assignment, Cause, Claim, Date, Given, Grant, Mode, Offer};
+use crate::note::{Holding, Release, Service, Stay, Terms, Turn};
+use crate::{Assignment, Cause, Claim, Grant, Mode, Offer};
 
 /// A message is waited out for its deadline and one part in so many more, which covers the clocks' drift.
 const SPARE_PARTS: u64 = 8;
@@ -23,10 +25,9 @@ pub struct Desk<H> {
     cause: Cause,
     /// What its hosts are told, with the number of that.
     told: (Holding, Option<H>, u64),
-    /// The last command that it has obeyed, and the host that has brought it.
-    last: (Date, Option<H>),
-    /// When that command came.
-    obeyed_at: Time,
+    /// No command that it has obeyed was given after this. What an earlier process has had counts from this one's start.
+    commanded_by: Time,
+    reservation: Option<Reservation<H>>,
     hosts: BTreeMap<H, Link>,
     /// What its file calls each host. A reload can give a name another connection.
     names: BTreeMap<H, String>,
@@ -67,16 +68,33 @@ struct Link {
     ticket: u64,
     /// The last claim that the host has had.
     seen: u64,
-    refused: u64,
-    /// The ticket of the release that the host waits for.
-    release: Option<u64>,
+    /// See [`Claim::revision`]. No command that has led to it was given after this time.
+    revision: u64,
+    others_by: Time,
+    /// The host's last turn for which it has reserved itself, the last that it has taken, and its last release.
+    reserved: u64,
+    taken: u64,
+    released: u64,
     is_down: bool,
+}
+
+/// While it lasts, a crane may commit this assignment, so the desk begins no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Reservation<H> {
+    /// There is none once that host's session has ended.
+    host: Option<H>,
+    turn: u64,
+    mode: Mode,
+    given_by: Time,
+    until: Time,
+    /// The desk will not take the assignment.
+    is_void: bool,
 }
 
 impl<H> Default for Desk<H> {
     fn default() -> Self {
-        let (holding, route, has_crane, heard, cause, last, hosts, in_flight) = Default::default();
-        let (obeyed_at, names, served_by) = Default::default();
+        let (holding, route, has_crane, heard, cause, hosts, in_flight) = Default::default();
+        let (commanded_by, reservation, names, served_by) = Default::default();
         let told = (Holding::default(), None, 1);
         Self {
             holding,
@@ -85,8 +103,8 @@ impl<H> Default for Desk<H> {
             heard,
             cause,
             told,
-            last,
-            obeyed_at,
+            commanded_by,
+            reservation,
             hosts,
             names,
             served_by,
@@ -98,7 +116,10 @@ impl<H> Default for Desk<H> {
 impl<H: Copy + Ord> Desk<H> {
     /// One whose earlier process may have driven any crane until `now`.
     pub fn restarted(now: Time) -> Self {
-        Self { in_flight: [(None, Some(now))].into(), ..Self::default() }
+        let mut desk = Self { commanded_by: now, ..Self::default() };
+        desk.in_flight.insert(None, Some(now));
+        desk.publish();
+        desk
     }
 
     /// Call it before anything of that host.
@@ -128,13 +149,15 @@ impl<H: Copy + Ord> Desk<H> {
         self.served_by.as_ref().is_some_and(|it| self.names.get(&host) == Some(&it.0))
     }
 
-    /// Call it after each event. No crane delivers a command after this `deadline`, so that ends a wait for its word.
+    /// Call it after each event, and regularly. No crane delivers a command after this `deadline`, so that ends a wait for its word.
     pub fn pass_time(&mut self, now: Time, deadline: TimeDelta) {
         let writing = self.writing();
         self.in_flight.retain(|&grant, since| {
             (writing.is_some() && grant == writing)
                 || now - *since.get_or_insert(now) < deadline + deadline / SPARE_PARTS
         });
+        self.end_reservation_if(|it| now >= it.until);
+        self.publish();
     }
 
     /// The grant under which it sends commands.
@@ -177,32 +200,33 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     /// Takes in an offer that was not written before `sent_at`, and is newer than the host's last. Returns whether to reply.
-    pub fn handle_offer(&mut self, host: H, offer: &Offer, sent_at: Time) -> bool {
-        let link = self.hosts.entry(host).or_default();
+    pub fn handle_offer(&mut self, now: Time, host: H, offer: &Offer, sent_at: Time) -> bool {
+        let link = self.link(host);
         let known = std::mem::replace(&mut link.ticket, offer.ticket);
         link.seen = offer.seen;
         let terms = &offer.terms;
-        link.release = terms.command.filter(|it| it.0 == Verb::Release).map(|it| it.1);
-        let date = offer.age.date(sent_at);
-        if let Some((verb, ticket)) = terms.command.filter(|it| known < it.1) {
-            match self.may_obey(host, verb, date, terms.may_end_drive) {
-                true => self.obey(host, (verb, date, sent_at), terms.service.as_ref()),
-                false if self.assignment().is_none() && verb == Verb::Release => {}
-                false => self.hosts.entry(host).or_default().refused = ticket,
-            }
+        let given_by = |ns: u64| now - TimeDelta::from_nanos(offer.at_ns.saturating_sub(ns));
+        let turn = terms.turn.map(|it| it.number);
+        self.end_reservation_if(|it| {
+            now >= it.until || (it.host == Some(host) && Some(it.turn) != turn)
+        });
+        if let (Some(Turn { is_committed: true, .. }), Some(service)) = (terms.turn, &terms.service)
+        {
+            self.switch(host, service);
         }
-        // An end that has not reached the crane may be that of a host which has lost it, or of a command that is refused.
-        let is_old = self.last.1 != Some(host) && self.last.0.is_after(date);
-        let is_refused = terms.command.is_some_and(|it| it.1 == self.hosts[&host].refused);
-        let is_believed = self.was_served_by(host) && !is_old && !is_refused;
-        for ended in terms.ended.iter().filter(|it| it.at_crane || is_believed) {
+        for ended in &terms.ended {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
                 self.give_up(ended.cause);
             }
-            if ended.at_crane {
-                self.holding.leaving.take_if(|it| it.grant == ended.grant);
-                self.in_flight.remove(&Some(ended.grant));
-            }
+            self.holding.leaving.take_if(|it| it.grant == ended.grant);
+            self.in_flight.remove(&Some(ended.grant));
+        }
+        if let Some(release) = terms.release {
+            self.obey_release(host, release, given_by(release.given_by_ns));
+        }
+        if let Some(turn) = terms.turn {
+            let left = TimeDelta::from_nanos(turn.fails_at_ns.saturating_sub(offer.at_ns));
+            self.reserve(host, turn, given_by(turn.given_by_ns), sent_at + left);
         }
         let stay = self.stay_in(terms);
         if self.was_served_by(host)
@@ -224,37 +248,68 @@ impl<H: Copy + Ord> Desk<H> {
         terms.stay.filter(|it| it.0 == own.grant).map(|it| it.1)
     }
 
-    fn may_obey(&self, host: H, verb: Verb, date: Date, may_end_drive: bool) -> bool {
-        let (own, (last, by)) = (self.assignment(), self.last);
-        let is_in_order = match verb {
-            // It may come hours late, so it must surely have been given after a grant that its host did not know of.
-            Verb::LateRelease(grant) if own.is_some_and(|it| Some(it.grant) != grant) => {
-                Date::from(Given::from(date.given.earliest))
-                    .is_after(Given::from(self.obeyed_at).into())
-            }
-            // A host orders its own commands, and knows more of their dates.
-            _ => by == Some(host) || date.follows(last),
-        };
-        is_in_order && (may_end_drive || own.is_none_or(|it| it.mode == Mode::Watch))
+    fn link(&mut self, host: H) -> &mut Link {
+        let others_by = self.commanded_by;
+        self.hosts.entry(host).or_insert(Link { others_by, ..Link::default() })
     }
 
-    fn obey(&mut self, host: H, (verb, date, at): (Verb, Date, Time), service: Option<&Service>) {
-        self.obeyed_at = at;
-        self.last.0.advance(date);
-        if self.last.0 == date {
-            self.last.1 = Some(host);
+    fn reserve(&mut self, host: H, turn: Turn, given_by: Time, until: Time) {
+        let (is_free, link) = (self.reservation.is_none(), self.link(host));
+        if is_free && link.reserved < turn.number && turn.revision == Some(link.revision) {
+            link.reserved = turn.number;
+            let Turn { number: turn, mode, .. } = turn;
+            self.reservation =
+                Some(Reservation { host: Some(host), turn, mode, given_by, until, is_void: false });
+            self.revise(Some(host), Time::default());
         }
-        match (verb, service.map(|it| &it.assignment), &mut self.holding.assignment) {
-            (Verb::Assign, Some(new), _) => {
+    }
+
+    fn end_reservation_if(&mut self, ends: impl FnOnce(&Reservation<H>) -> bool) {
+        if let Some(Reservation { host, .. }) = self.reservation.take_if(|it| ends(it)) {
+            self.revise(host, Time::default());
+        }
+    }
+
+    /// The crane has committed the assignment that it is reserved for. In a direct drive that is only an offer at first.
+    fn switch(&mut self, host: H, Service { assignment: new, is_confirmed, .. }: &Service) {
+        let Some(reserved) = self.reservation.filter(|it| it.host == Some(host) && !it.is_void)
+        else {
+            return;
+        };
+        match self.holding.assignment.as_mut().filter(|it| it.grant == new.grant) {
+            Some(own) => own.operator.clone_from(&new.operator),
+            None => {
                 self.holding = Holding { assignment: Some(new.clone()), ..Holding::default() };
                 (self.route, self.served_by) = (None, None);
             }
-            (Verb::Repeat, Some(new), Some(own)) if new.grant == own.grant => {
-                own.operator.clone_from(&new.operator);
-            }
-            (Verb::Release | Verb::LateRelease(_), ..) => self.give_up(Cause::Released),
-            _ => {}
         }
+        if *is_confirmed {
+            (self.link(host).taken, self.reservation) = (reserved.turn, None);
+        }
+        if *is_confirmed || self.route.is_none() {
+            self.revise(Some(host), reserved.given_by);
+        }
+    }
+
+    fn obey_release(&mut self, host: H, release: Release, given_by: Time) {
+        let has_nothing = self.assignment().is_none() && self.reservation.is_none_or(|it| it.is_void);
+        let link = self.link(host);
+        if link.released < release.number && (has_nothing || release.revision == Some(link.revision))
+        {
+            link.released = release.number;
+            self.give_up(Cause::Released);
+            self.reservation.iter_mut().for_each(|it| it.is_void = true);
+            self.revise(Some(host), given_by);
+        }
+    }
+
+    /// All other hosts' commands must be judged anew. A reservation leaves no time behind, since it may come to nothing.
+    fn revise(&mut self, by: Option<H>, given_by: Time) {
+        self.commanded_by = self.commanded_by.max(given_by);
+        for (_, link) in self.hosts.iter_mut().filter(|it| Some(*it.0) != by) {
+            (link.revision, link.others_by) = (link.revision + 1, link.others_by.max(given_by));
+        }
+        self.tell_again();
     }
 
     fn take_service(&mut self, host: H, service: &Service, stay: Option<Stay>, is_new: bool) {
@@ -305,9 +360,9 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     /// Call it at each report of a host's link, which begins each session too. A grant that is not confirmed yet waits for
-    /// that host, since its command may have succeeded.
+    /// that host, since its crane may have committed it.
     pub fn set_link_down(&mut self, host: H, is_down: bool) {
-        self.hosts.entry(host).or_default().is_down = is_down;
+        self.link(host).is_down = is_down;
         self.publish();
     }
 
@@ -315,7 +370,9 @@ impl<H: Copy + Ord> Desk<H> {
     pub fn end_session(&mut self, host: H) {
         self.lose_route(host);
         self.hosts.remove(&host);
-        self.last.1.take_if(|it| *it == host);
+        if let Some(own) = self.reservation.as_mut().filter(|it| it.host == Some(host)) {
+            (own.host, own.is_void) = (None, true);
+        }
         self.publish();
     }
 
@@ -326,6 +383,8 @@ impl<H: Copy + Ord> Desk<H> {
             Some(drive) => self.heard == Some(drive.grant),
             None => self.has_crane && host.is_some_and(|it| !self.hosts[&it].is_down),
         };
+        self.holding.is_unsettled = self.assignment().is_none()
+            && (!self.in_flight.is_empty() || self.reservation.is_some_and(|it| it.is_void));
         if (&self.told.0, self.told.1) != (&self.holding, host) {
             self.told = (self.holding.clone(), host, self.told.2 + 1);
         }
@@ -346,23 +405,26 @@ impl<H: Copy + Ord> Desk<H> {
 
     /// What to tell a host now. The desk `has_epochs` if each of its send streams has one for the route, or for the direct drive.
     pub fn claim(&self, now: Time, host: H, has_epochs: bool) -> Claim {
-        let Link { ticket, seen, refused, release, .. } =
-            self.hosts.get(&host).copied().unwrap_or_default();
-        // It obeys a release at once, but says so only when no crane can deliver anything more. The host goes on asking.
-        let unsettled =
-            release.filter(|_| self.assignment().is_none() && !self.in_flight.is_empty());
+        let new = Link { others_by: self.commanded_by, ..Link::default() };
+        let Link { ticket, seen, revision, others_by, taken, released, .. } =
+            self.hosts.get(&host).copied().unwrap_or(new);
+        let own = self.reservation.filter(|it| it.host == Some(host) && !it.is_void);
+        let rival = self.reservation.filter(|it| it.host != Some(host));
         let route = self.route.filter(|it| it.host == host);
         Claim {
             number: self.told.2,
-            seen: unsettled.map_or(ticket, |it| it - 1),
-            holds_back: unsettled,
+            seen: ticket,
             wants_reply: seen != self.told.2,
             holding: self.holding.clone(),
             is_here: route.is_some(),
             was_here: self.was_served_by(host),
             is_ready: route.is_some_and(|it| has_epochs || !(it.sends || self.drive().is_some())),
-            refused,
-            age: Age::of(now, self.last.0),
+            revision,
+            age_ns: (now - rival.map_or(others_by, |it| it.given_by.max(others_by))).as_nanos(),
+            rival: rival.map(|it| it.mode),
+            reserved: own.map(|it| it.turn),
+            taken,
+            released,
         }
     }
 }

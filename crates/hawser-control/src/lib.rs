@@ -14,8 +14,10 @@
 //! All are only in memory, and only a command puts a grant into a crane or a desk. Either can drop it for good. So no disk,
 //! timer or partition gives control, and a host that was paused cannot bring back what has ended.
 //!
-//! No command undoes one that was given after it. An [`Arrival`] says when a command can have been given, a [`Date`]
-//! compares two commands for a desk, and an [`Order`] compares a console's takes and releases of one crane.
+//! A command is done, refused with no effect, or of [unknown](Failure) outcome, and none undoes one that was given after it.
+//! A host orders its own commands by its own clock. For those of all others, a crane or a desk has a revision, and tells
+//! its age. A command names a revision only if that is surely older than itself, and acts only in that revision.
+//! A desk's is in its [`Claim`]. A crane's is its session, and for a take the challenge that an [`Order`] keeps.
 
 #![forbid(unsafe_code)]
 
@@ -28,12 +30,12 @@ mod note;
 mod order;
 mod record;
 
-pub use date::{Arrival, Date, Given, Listener, STARTS_WITHIN};
+pub use date::{Arrival, Date, Listener, STARTS_WITHIN};
 pub use desk::{Desk, Drive, Route};
 pub use hawser_wire::format::record::{DriveTerms, Grant};
 pub use host::{
-    Assign, COMMAND_WITHIN, CommandId, Direct, Effect, Host, Listing, Refusal, Release,
+    Assign, COMMAND_WITHIN, CommandId, Effect, Failure, Host, Listing, Refusal, Release,
 };
 pub use note::{Assignment, Cause, Claim, Mode, NOTE_DEADLINE, Offer};
-pub use order::{KeptRelease, Order, OutOfOrder};
+pub use order::{Given, KeptRelease, Order, OutOfOrder};
 pub use record::{NOBODY, Record, SessionStart};

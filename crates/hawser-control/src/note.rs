@@ -3,11 +3,9 @@
 //! Each note is its writer's whole state, so the newest replaces all that were lost. A writer repeats its note until the
 //! other's shows that it has come.
 
+use hawser_wire::TimeDelta;
 use hawser_wire::format::record::Grant;
-use hawser_wire::{Time, TimeDelta};
 use serde::{Deserialize, Serialize};
-
-use crate::{Date, Given};
 
 /// No note may arrive later than this.
 pub const NOTE_DEADLINE: TimeDelta = TimeDelta::from_millis(500);
@@ -97,18 +95,17 @@ pub struct Offer {
     pub(crate) seen: u64,
     pub(crate) wants_reply: bool,
     pub(crate) terms: Terms,
-    /// That of the command in the terms, or else of the last that the host knows of.
-    pub(crate) age: Age,
+    /// When it was written. The times in its terms are by the same clock.
+    pub(crate) at_ns: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Terms {
-    /// With the ticket that has first brought it. A desk obeys it only then.
-    pub command: Option<(Verb, u64)>,
-    /// Otherwise a desk that controls a crane refuses the command.
-    pub may_end_drive: bool,
+    /// When it has gone, no crane commits it any more.
+    pub turn: Option<Turn>,
+    pub release: Option<Release>,
     pub service: Option<Service>,
-    /// The last grants that the host has ended, or has found ended.
+    /// The last grants that their cranes have said they lack.
     pub ended: Vec<Ended>,
     /// That of the crane of this grant, unless it has been in the host's file since the host started.
     pub stay: Option<(Grant, Stay)>,
@@ -122,15 +119,29 @@ pub(crate) enum Stay {
     Over,
 }
 
+/// An assignment on its way. The desk reserves itself for it, and changes nothing until the crane has committed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Verb {
-    /// Take the assignment of the service.
-    Assign,
-    /// Keep it, with its new operator.
-    Repeat,
-    Release,
-    /// The same after its command has ended, with the grant that the host knew of.
-    LateRelease(Option<Grant>),
+pub(crate) struct Turn {
+    pub number: u64,
+    /// The desk reserves itself only in this [revision](Claim::revision).
+    pub revision: Option<u64>,
+    pub mode: Mode,
+    pub given_by_ns: u64,
+    /// The reservation ends then.
+    pub fails_at_ns: u64,
+    /// A desk that is reserved takes the assignment of the service.
+    pub is_committed: bool,
+}
+
+/// It stands for all the host's releases up to its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub number: u64,
+    /// A desk that has a crane or a reservation obeys it only in this [revision](Claim::revision).
+    pub revision: Option<u64>,
+    pub given_by_ns: u64,
+    /// The number of the host's last claim, so that the desk is told again after each change.
+    pub seen: u64,
 }
 
 /// The host passes on the streams of this assignment, if the desk holds it.
@@ -139,7 +150,7 @@ pub(crate) struct Service {
     pub assignment: Assignment,
     /// The ticket that has first brought it. The desk then leaves any other host, and begins new epochs.
     pub began: u64,
-    /// Its command has succeeded, so the desk may bring the grant to any host.
+    /// The crane has committed it, so the desk may bring the grant to any host.
     pub is_confirmed: bool,
     /// The crane has listed the grant in its present session with this host.
     pub has_crane: bool,
@@ -151,21 +162,16 @@ pub(crate) struct Service {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub grant: Grant,
-    pub crane: u16,
     pub cause: Cause,
-    /// The crane has said that it does not have the grant.
-    pub at_crane: bool,
 }
 
 /// From a desk to each of its hosts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
-    /// It rises with each change of the holding.
+    /// It rises with each change.
     pub(crate) number: u64,
-    /// The ticket of the last offer that has come. It stays before a release while a crane may still deliver a command.
+    /// The ticket of the last offer that has come.
     pub(crate) seen: u64,
-    /// The ticket of that release.
-    pub(crate) holds_back: Option<u64>,
     pub(crate) wants_reply: bool,
     pub(crate) holding: Holding,
     /// The reader's service is the one that it has taken.
@@ -174,10 +180,17 @@ pub struct Claim {
     pub(crate) was_here: bool,
     /// Its send streams have their epochs of that service, or need none.
     pub(crate) is_ready: bool,
-    /// The ticket of the reader's last command that a later one had overtaken.
-    pub(crate) refused: u64,
-    /// That of the last command that it has obeyed.
-    pub(crate) age: Age,
+    /// It changes with each command and each reservation that is not the reader's in this session.
+    pub(crate) revision: u64,
+    /// Each of those was given at least this long ago.
+    pub(crate) age_ns: u64,
+    /// What such a reservation is for, while that lasts.
+    pub(crate) rival: Option<Mode>,
+    /// The reader's turn that it is reserved for.
+    pub(crate) reserved: Option<u64>,
+    /// The reader's last turn whose assignment it has taken for good, and its last release that it has obeyed.
+    pub(crate) taken: u64,
+    pub(crate) released: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -190,27 +203,8 @@ pub(crate) struct Holding {
     pub leaving: Option<Assignment>,
     /// A command has taken its last crane away.
     pub was_released: bool,
-}
-
-/// A [`Date`] on its way between two clocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Age {
-    most_ns: u64,
-    least_ns: u64,
-}
-
-impl Age {
-    pub fn of(now: Time, date: Date) -> Self {
-        let Given { earliest, latest } = date.given;
-        Self { most_ns: (now - earliest).as_nanos(), least_ns: (now - latest).as_nanos() }
-    }
-
-    /// `sent_at` is the earliest time at which its note can have been written.
-    pub fn date(self, sent_at: Time) -> Date {
-        let [earliest, latest] =
-            [self.most_ns, self.least_ns].map(|it| sent_at - TimeDelta::from_nanos(it));
-        Given { earliest, latest }.into()
-    }
+    /// It has no crane, but one may yet deliver a command of its, or commit an assignment that a release has voided.
+    pub is_unsettled: bool,
 }
 
 impl Cause {

@@ -1,19 +1,42 @@
-//! The order of commands at one console: no take or release undoes one that was given after it.
+//! The order of commands at one console: no take or release undoes a command that was given after it, an assignment included.
 //!
 //! It orders its own commands by when they were given. Those of other consoles it knows only from the crane. A take acts
 //! only in the state whose challenge it has, so the console withholds that challenge until it knows that the state's last
 //! command came first: because it heard of the state before the take was given, or from the age that the crane tells.
 
-use hawser_wire::format::handshake::{Release, ReleaseId, Term};
+use hawser_wire::format::handshake::{History, Release, ReleaseId, Term};
 use hawser_wire::format::packet::SessionId;
+use hawser_wire::format::record::{Answer, Question, Verb};
 use hawser_wire::{Time, TimeDelta};
-
-use crate::Given;
 
 /// A reply is taken to have been under way for half its round trip, but no longer than this: the question may have been repeated.
 const LONGEST_RETURN: TimeDelta = TimeDelta::from_millis(50);
+/// No clock gains more than one part in so many on another.
+const DRIFT_PARTS: u64 = 1_000;
 /// A take asks so often for the age, while the answers leave it open which command came first.
 const MOST_QUESTIONS: u8 = 3;
+
+/// When a command was given, by the clock of the host that has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Given {
+    /// It was not given before this.
+    pub earliest: Time,
+    /// Nor after this.
+    pub latest: Time,
+}
+
+impl Given {
+    /// What holds for the later of two commands.
+    pub(crate) fn later(self, other: Self) -> Self {
+        Self { earliest: self.earliest.max(other.earliest), latest: self.latest.max(other.latest) }
+    }
+}
+
+impl From<Time> for Given {
+    fn from(time: Time) -> Self {
+        Self { earliest: time, latest: time }
+    }
+}
 
 /// All that a console knows of the order of one crane's commands. A connection that replaces another
 /// goes on with it.
@@ -24,12 +47,18 @@ pub struct Order {
     confirmed: Take,
     /// When the latest release was given, whatever came of it.
     released_by: Time,
+    /// No command that has given a desk control was given after these times: its own, and those before its session.
+    granted_by: Time,
+    inherited_by: Option<Time>,
     /// An earlier connection ended at this time, with a take that may have acted.
     in_doubt_until: Time,
     /// The last release that it has had to repeat.
     release: KeptRelease,
-    /// The crane's last known state, and a time after which no command was given that has led to it.
-    state: Option<(SessionId, Time)>,
+    /// The crane's last known state, and a time after which no command was given that has led to it. The second time
+    /// leaves the assignments out.
+    state: Option<(SessionId, [Time; 2])>,
+    /// The last take leaves the crane its driver, so it undoes no assignment.
+    keeps_driver: bool,
     /// How often the last take may still ask for the age.
     questions: u8,
 }
@@ -54,7 +83,7 @@ pub enum OutOfOrder {
     InDoubt,
     /// A release was given after this take.
     Released,
-    /// A take was given after this release.
+    /// A take or an assignment was given after this release.
     Taken,
 }
 
@@ -83,9 +112,33 @@ impl Order {
 
     /// What holds for the next connection, which may reach the crane in another state.
     pub fn for_successor(&self, now: Time, has_take_in_doubt: bool) -> Self {
-        let Self { confirmed, released_by, .. } = *self;
+        let Self { confirmed, released_by, granted_by, inherited_by, .. } = *self;
         let in_doubt_until = if has_take_in_doubt { now } else { self.in_doubt_until };
-        Self { confirmed, released_by, in_doubt_until, ..Self::default() }
+        Self { confirmed, released_by, granted_by, inherited_by, in_doubt_until, ..Self::default() }
+    }
+
+    /// An assignment that gives control must have been given after this, which follows all its own takes and releases.
+    pub fn commanded_by(&self) -> Time {
+        self.take.given_at.max(self.confirmed.given_at).max(self.released_by)
+    }
+
+    /// Its host asks the crane this.
+    pub fn note_question(&mut self, now: Time, question: &Question) {
+        let grants = question.requests.iter().filter(|it| it.verb.is_command());
+        for request in grants.filter(|it| it.verb != Verb::Watch) {
+            self.granted_by = self.granted_by.max(now - request.age);
+        }
+    }
+
+    /// A session begins in which the crane may have a driver of any age, until it has answered.
+    pub fn doubt_driver(&mut self, now: Time) {
+        self.inherited_by = Some(now);
+    }
+
+    /// The crane has answered its host.
+    pub fn note_answer(&mut self, now: Time, answer: &Answer) {
+        let bound = answer.driver.map(|_| latest_of(now, answer.age));
+        self.inherited_by = self.inherited_by.min(bound);
     }
 
     /// Whether a take may start.
@@ -102,7 +155,17 @@ impl Order {
     /// An admitted take starts.
     pub fn begin_take(&mut self, now: Time, given_at: Time) {
         self.take = Take { given_at, began_at: now };
-        self.questions = MOST_QUESTIONS;
+        (self.questions, self.keeps_driver) = (MOST_QUESTIONS, false);
+    }
+
+    /// That take leaves the crane its driver.
+    pub fn keep_driver(&mut self) {
+        self.keeps_driver = true;
+    }
+
+    /// See [`keep_driver`](Self::keep_driver).
+    pub fn keeps_driver(&self) -> bool {
+        self.keeps_driver
     }
 
     /// The crane has obeyed the last take that has begun.
@@ -113,7 +176,10 @@ impl Order {
 
     /// No earlier take can begin afterwards, whatever comes of the release.
     pub fn admit_release(&mut self, given: Given, is_taking: bool) -> Result<(), OutOfOrder> {
-        if self.confirmed.may_follow(given) || (is_taking && self.take.may_follow(given)) {
+        if self.confirmed.may_follow(given)
+            || (is_taking && self.take.may_follow(given))
+            || given.earliest < self.granted_by.max(self.inherited_by.unwrap_or_default())
+        {
             return Err(OutOfOrder::Taken);
         }
         self.released_by = self.released_by.max(given.latest);
@@ -170,25 +236,26 @@ impl Order {
     /// Whether the take may act in the state that has this challenge.
     pub fn allows(&self, challenge: SessionId) -> bool {
         self.state.is_some_and(|(known, commanded_by)| {
-            known == challenge && commanded_by <= self.take.given_at
+            known == challenge && commanded_by[usize::from(self.keeps_driver)] <= self.take.given_at
         })
     }
 
     /// The crane has named its state.
     pub fn hear(&mut self, now: Time, challenge: SessionId) {
         if self.state.is_none_or(|(known, _)| known != challenge) {
-            self.state = Some((challenge, now));
+            self.state = Some((challenge, [now; 2]));
         }
     }
 
     /// The same reply has answered a question for the age.
-    pub fn hear_age(&mut self, now: Time, asked_at: Time, age: TimeDelta) {
+    pub fn hear_age(&mut self, now: Time, asked_at: Time, history: History) {
+        let ages = [history.age.min(history.grant_age), history.age];
         let written_at = now - ((now - asked_at) / 2).min(LONGEST_RETURN);
         if let Some((_, commanded_by)) = &mut self.state {
-            *commanded_by = (written_at - age).min(*commanded_by);
+            *commanded_by = [0, 1].map(|it| (written_at - ages[it]).min(commanded_by[it]));
         }
         // A reply that was held up makes the last command seem later than it was.
-        let may_be_earlier = asked_at - age <= self.take.given_at;
+        let may_be_earlier = asked_at - ages[usize::from(self.keeps_driver)] <= self.take.given_at;
         self.questions = if may_be_earlier { self.questions.saturating_sub(1) } else { 0 };
     }
 
@@ -196,4 +263,9 @@ impl Order {
     pub fn forbids(&self, challenge: SessionId) -> bool {
         self.questions == 0 && !self.allows(challenge)
     }
+}
+
+/// The latest time of what another party says to be so old. Each delay of its word only makes that later.
+pub(crate) fn latest_of(heard_at: Time, age: TimeDelta) -> Time {
+    heard_at - (age - age / DRIFT_PARTS)
 }

@@ -16,10 +16,14 @@ pub struct Record {
     desks: BTreeMap<u16, Grant>,
     driver: Option<Driver>,
     offer: Option<Offer>,
-    /// The last command that has given control was not given after this.
-    commanded: Option<Time>,
-    /// The session's last question.
-    asked: Option<Question>,
+    /// No command that it has obeyed was given after this. What an earlier record has had counts from this one's start.
+    commanded_by: Time,
+    /// The same as the session began, apart from the take that has begun it: its host knows that better.
+    inherited_by: Time,
+    /// See [`granted`](Self::granted).
+    granted: (u64, Time),
+    /// The session's last question, and whether it came after its time.
+    asked: Option<(Question, bool)>,
     /// See [`Answer::changes`].
     changes: u8,
 }
@@ -37,7 +41,7 @@ struct Driver {
 struct Offer {
     driver: Driver,
     terms: DriveTerms,
-    commanded: Time,
+    until: Time,
 }
 
 /// How a host has come to have the crane.
@@ -53,15 +57,25 @@ pub enum SessionStart {
 
 impl Record {
     /// `run` must differ from that of the crane's earlier records.
-    pub fn new(run: u64) -> Self {
-        let (desks, driver, offer, commanded, asked, changes) = Default::default();
-        Self { run, desks, driver, offer, commanded, asked, changes }
+    pub fn new(run: u64, now: Time) -> Self {
+        let (desks, driver, offer, granted, asked, changes) = Default::default();
+        let (commanded_by, inherited_by) = (now, now);
+        Self { run, desks, driver, offer, commanded_by, inherited_by, granted, asked, changes }
     }
 
     /// Call it before the first frame of each session, and as `Afresh` when the crane ceases to obey any host.
-    pub fn begin_session(&mut self, start: SessionStart) {
+    pub fn begin_session(&mut self, now: Time, start: SessionStart) {
         (self.asked, self.offer, self.changes) = Default::default();
-        self.driver.take_if(|_| start != SessionStart::Continued);
+        self.inherited_by = self.commanded_by;
+        if start != SessionStart::Continued {
+            (self.driver, self.commanded_by) = (None, now);
+        }
+    }
+
+    /// How many commands have given control or repeated that, and a time after which none of them was given. Each must
+    /// give the crane a new challenge, so that no earlier take undoes it.
+    pub fn granted(&self) -> (u64, Time) {
+        self.granted
     }
 
     /// Ends a drive that was granted by a console which is no longer listed. Returns whether it has.
@@ -103,15 +117,15 @@ impl Record {
 
     /// The desk that may connect.
     pub fn offered(&self, now: Time) -> Option<((u16, Grant), DriveTerms)> {
-        let Offer { driver, terms, .. } = self.offer.filter(|it| now < it.terms.until)?;
+        let Offer { driver, terms, .. } = self.offer.filter(|it| now < it.until)?;
         Some(((driver.desk, self.desks[&driver.desk]), terms))
     }
 
     /// A desk has proved this grant. Returns whether that makes it the driver, which it does once at most.
     pub fn commit(&mut self, now: Time, grant: Grant) -> bool {
         let is_offered = self.offered(now).is_some_and(|it| it.0.1 == grant);
-        if let Some(Offer { driver, commanded, .. }) = self.offer.take_if(|_| is_offered) {
-            (self.driver, self.commanded) = (Some(driver), self.commanded.max(Some(commanded)));
+        if let Some(Offer { driver, .. }) = self.offer.take_if(|_| is_offered) {
+            self.driver = Some(driver);
             self.note_change();
         }
         is_offered
@@ -128,27 +142,29 @@ impl Record {
     }
 
     /// Carries out a question of the session's host, unless it has had that or a later one. Returns whether it does.
-    /// The time in its terms must be by the crane's clock, and no later than the host has meant.
+    /// Its time must be by the crane's clock, and no later than the host has meant.
     pub fn handle_question(&mut self, now: Time, console: Console, question: &Question) -> bool {
-        if self.asked.as_ref().is_some_and(|it| it.number >= question.number) {
+        if self.asked.as_ref().is_some_and(|it| it.0.number >= question.number) {
             return false;
         }
-        let requests = question.requests.iter();
-        requests.for_each(|it| self.carry_out(now, console, it, question.terms));
-        (self.asked, self.changes) = (Some(question.clone()), 0);
+        let is_late = question.until.is_some_and(|it| now >= it);
+        let requests = question.requests.iter().filter(|it| !(is_late && it.verb.is_command()));
+        requests.for_each(|it| self.carry_out(now, console, it, question));
+        (self.asked, self.changes) = (Some((question.clone(), is_late)), 0);
         true
     }
 
     /// There is none before the session's first question. The caller adds the crane's key.
     pub fn answer(&self, now: Time) -> Option<Answer> {
-        let Question { number, requests, .. } = self.asked.as_ref()?;
+        let (Question { number, requests, .. }, was_late) = self.asked.as_ref()?;
         Some(Answer {
             number: *number,
             run: self.run,
             listed: requests.iter().rfold(0, |bits, it| bits << 1 | u8::from(self.lists(it))),
             driver: self.driver(),
             direct: self.driver.and_then(|it| it.direct),
-            age: self.commanded.map(|it| now - it),
+            age: now - self.inherited_by,
+            was_late: *was_late,
             changes: self.changes,
             key: None,
         })
@@ -159,7 +175,7 @@ impl Record {
         now: Time,
         console: Console,
         request: &Request,
-        terms: Option<DriveTerms>,
+        question: &Question,
     ) {
         let &Request { verb, desk, grant, age } = request;
         if matches!(verb, Verb::Watch | Verb::Control | Verb::Offer) {
@@ -177,12 +193,19 @@ impl Record {
         self.offer.take_if(|it| commands || repeats || (ends_own && it.driver.desk == desk));
         self.driver.take_if(|it| ends_own && it.desk == desk);
         let direct = own.filter(|_| repeats).and_then(|it| it.direct);
-        let (driver, commanded) = (Driver { desk, granted_by: console, direct }, now - age);
+        let driver = Driver { desk, granted_by: console, direct };
+        if verb.is_command() {
+            self.commanded_by = self.commanded_by.max(now - age);
+        }
+        if commands || repeats {
+            self.granted = (self.granted.0 + 1, self.granted.1.max(now - age));
+        }
         if verb == Verb::Offer {
             let driver = |it: DriveTerms| Driver { direct: Some(it.version), ..driver };
-            self.offer = terms.map(|terms| Offer { driver: driver(terms), terms, commanded });
+            let terms = question.terms.zip(question.until);
+            self.offer = terms.map(|(terms, until)| Offer { driver: driver(terms), terms, until });
         } else if commands || repeats {
-            (self.driver, self.commanded) = (Some(driver), self.commanded.max(Some(commanded)));
+            self.driver = Some(driver);
         }
         if verb == Verb::End {
             self.desks.remove(&desk);

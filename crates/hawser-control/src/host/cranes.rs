@@ -10,10 +10,13 @@ use hawser_wire::format::record::{
 };
 use hawser_wire::{PublicKey, Time, TimeDelta};
 
+use super::assignments::Stage;
+use super::desks::Ended;
 use super::service::Service;
-use super::{Effect, Host};
-use crate::note::{Ended, Stay};
-use crate::{Assignment, Cause, Date, Mode};
+use super::{Effect, Host, Refusal};
+use crate::note::Stay;
+use crate::order::latest_of;
+use crate::{Assignment, Cause, Given, Mode, NOBODY};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Crane {
@@ -22,22 +25,27 @@ pub(super) struct Crane {
     added_by: Option<u64>,
     /// That of its record, once it has answered in the present session.
     pub run: Option<u64>,
-    /// Its driver, once it has carried out all requests.
+    /// Its driver by its last answer, unless a request to end that drive is under way.
     pub driver: Option<Driver>,
-    /// The desk that takes that one's place if it connects in time, and on which terms.
+    /// The desk that takes that one's place if it connects in time.
     pub offered: Option<Driver>,
+    /// Those of the last question.
     pub terms: Option<DriveTerms>,
     /// See [`Answer::key`].
     pub key: Option<PublicKey>,
     /// It repeats its answer until it gets another question.
     has_news: bool,
-    /// When the last command was given that has given control of it.
-    pub commanded: Date,
+    /// When this host's last command was given that may have given control of it.
+    pub granted: Given,
+    /// No command from before its session was given after this.
+    pub inherited_by: Time,
+    /// The desks that are reserved for it.
+    pub reserved: Vec<u16>,
     /// It has yet to accept its newest epochs, so it may still deliver an earlier desk's commands.
     pub is_renewing: bool,
     queued: Vec<Queued>,
     /// The requests of the question that waits for its answer.
-    asked: Option<Vec<Queued>>,
+    pub asked: Option<Vec<Queued>>,
     /// That of the last question, and of the last that it has answered.
     number: u64,
     pub answered: u64,
@@ -83,6 +91,7 @@ impl Crane {
             && (self.run.is_none()
                 || self.has_news
                 || !self.awaited.is_empty()
+                || !self.reserved.is_empty()
                 || self.queued.iter().any(|it| self.may_ask(it)))
     }
 }
@@ -120,9 +129,25 @@ impl Host {
         if self.cranes.contains_key(&number) {
             self.desks_of(number).into_iter().for_each(|desk| self.suspend(desk));
             self.forget_ends(number);
+            for Queued { verb, desk, .. } in self.crane(number).asked.take().into_iter().flatten() {
+                if verb == Verb::Control {
+                    self.renew(number, NOBODY, false);
+                }
+                let turn = self.desks.get(&desk).and_then(|it| it.turn.as_ref());
+                if verb.is_command() && turn.is_some_and(|it| it.wish().crane == number) {
+                    self.void_turn(desk, Cause::CraneGone);
+                }
+            }
             let crane = self.crane(number);
-            (crane.run, crane.driver, crane.asked, crane.queued) = Default::default();
+            (crane.run, crane.driver, crane.queued) = Default::default();
             (crane.offered, crane.terms, crane.has_news) = Default::default();
+            for desk in std::mem::take(&mut crane.reserved) {
+                let turn = self.desks.get(&desk).and_then(|it| it.turn.as_ref());
+                if turn.is_some_and(|it| it.stage == Stage::Reserved && it.wish().crane == number) {
+                    self.finish(desk, Err(Refusal::CraneUnheard.into()));
+                    self.publish(desk);
+                }
+            }
             self.settle_awaited(number);
             self.offer_question(number);
         }
@@ -162,28 +187,22 @@ impl Host {
         self.desks_of(number).into_iter().for_each(|desk| self.follow(now, desk));
     }
 
-    /// The next question, once. Repeat it until its answer comes, or the session ends.
-    pub fn question(&mut self, now: Time, number: u16) -> Option<Question> {
+    /// The next question, once. Repeat it until its answer comes, or the session ends. No take or release of the crane
+    /// at this host was given after `taken_by`.
+    pub fn question(&mut self, now: Time, number: u16, taken_by: Time) -> Option<Question> {
         let crane = self.cranes.get_mut(&number).filter(|it| it.has_question())?;
         let mut asked = Vec::new();
         for request in std::mem::take(&mut crane.queued) {
             let fits = asked.len() < MAX_REQUESTS && crane.may_ask(&request);
             if fits { &mut asked } else { &mut crane.queued }.push(request);
         }
-        let requests = asked.iter().map(|&Queued { verb, desk, grant, .. }| {
-            let is_dated = matches!(verb, Verb::Control | Verb::Offer | Verb::Repeat);
-            let age = if is_dated { now - crane.commanded.given.latest } else { TimeDelta::ZERO };
-            Request { verb, desk, grant, age }
-        });
-        let requests = requests.collect();
-        let is_offer = |it: &Queued| {
-            crane.offered.is_some_and(|own| (it.verb, it.grant) == (Verb::Offer, own.grant))
-        };
-        // An earlier offer in the same question gets the same terms, and the later one voids it at once.
-        let terms = crane.terms.filter(|_| asked.iter().any(is_offer));
+        let request = |&Queued { verb, desk, grant, .. }| Request { verb, desk, grant, age: TimeDelta::ZERO };
         self.last_question += 1;
+        let requests = asked.iter().map(request).collect();
+        let mut question = Question { number: self.last_question, requests, ..Question::default() };
         (crane.number, crane.asked, crane.has_news) = (self.last_question, Some(asked), false);
-        Some(Question { number: crane.number, terms, requests })
+        self.add_commits(now, number, taken_by, &mut question);
+        Some(question)
     }
 
     /// Takes in an answer of the present session. It may be repeated, and then shows that the crane's driver has changed.
@@ -195,33 +214,37 @@ impl Host {
         let asked = crane.asked.take().unwrap_or_default();
         (crane.key, crane.has_news, crane.answered) =
             (answer.key, answer.changes > 0, answer.number);
-        if crane.run.replace(answer.run).is_none() {
+        let (is_first, bound) = (crane.run.replace(answer.run).is_none(), latest_of(now, answer.age));
+        crane.inherited_by = if is_first { bound } else { bound.min(crane.inherited_by) };
+        if is_first {
             return self.read_record(now, number, answer);
         }
         if let Some(new) = crane.offered.take_if(|it| answer.driver == Some((it.desk, it.grant))) {
-            self.note_commit(now, number, new);
+            self.note_connected(now, number, new);
         }
-        let crane = self.crane(number);
-        let is_granting =
-            |grant| crane.queued.iter().any(|it| (it.verb, it.grant) == (Verb::Control, grant));
-        let is_gone =
-            |it: &Driver| answer.driver != Some((it.desk, it.grant)) && !is_granting(it.grant);
-        if let Some(driver) = crane.driver.filter(is_gone) {
-            crane.driver = None;
+        let results = (0..).zip(asked).map(|(place, it)| (it, answer.listed >> place & 1 == 1));
+        let is_grant = |it: &(Queued, bool)| it.0.verb.is_command() && it.0.verb != Verb::Repeat;
+        let (grants, others): (Vec<_>, Vec<_>) = results.partition(is_grant);
+        grants.iter().for_each(|&(it, is_listed)| self.handle_commit(number, it, is_listed));
+        let is_gone = |it: &mut Driver| answer.driver != Some((it.desk, it.grant));
+        if let Some(driver) = self.crane(number).driver.take_if(is_gone) {
             self.end_drive(driver, Cause::CraneGone);
         }
-        for (place, request) in asked.into_iter().enumerate() {
+        for &(request, is_listed) in &others {
             if self.desks.contains_key(&request.desk) {
-                self.handle_result(number, request, answer.listed >> place & 1 == 1);
-                self.follow(now, request.desk);
+                self.handle_result(number, request, is_listed);
+                if request.verb == Verb::Repeat {
+                    self.handle_repeat(number, request, is_listed && !answer.was_late);
+                }
             }
         }
+        grants.iter().chain(&others).for_each(|it| self.follow(now, it.0.desk));
         self.settle_awaited(number);
         self.offer_question(number);
     }
 
-    /// The crane obeys the desk that it was offered to. From here on its command cannot fail.
-    fn note_commit(&mut self, now: Time, number: u16, new: Driver) {
+    /// The crane obeys the desk that it was offered to.
+    fn note_connected(&mut self, now: Time, number: u16, new: Driver) {
         if let Some(last) = self.crane(number).driver.replace(new) {
             self.end_drive(last, Cause::Displaced);
         }
@@ -242,15 +265,12 @@ impl Host {
 
     /// Takes in the first answer of a session.
     fn read_record(&mut self, now: Time, number: u16, answer: Answer) {
-        answer.age.into_iter().for_each(|age| {
-            self.crane(number).commanded.advance(crate::Given::from(now - age).into())
-        });
         self.forget_ends(number);
         if let Some((desk, grant)) = answer.driver {
-            self.resume_release(number, desk, grant);
             let ticket = if self.desks.contains_key(&desk) { self.probe(desk) } else { 0 };
             self.crane(number).driver = Some(Driver { desk, grant, ticket, direct: answer.direct });
             self.check_driver(number);
+            self.end_released_grants(desk);
             // This answer is as new as one to a check could be, and the driver should not wait for that.
             self.serve(number, desk, grant);
         }
@@ -276,17 +296,9 @@ impl Host {
     fn handle_result(&mut self, number: u16, request: Queued, is_listed: bool) {
         let Queued { verb, desk, grant, .. } = request;
         match (verb, is_listed) {
-            (Verb::Watch | Verb::Control | Verb::Offer, true)
-                if self.assignment(desk).is_some_and(|it| it.grant == grant) =>
-            {
-                self.mark_listed(desk)
-            }
             (Verb::Restore, false) => {
                 self.desk(desk).listed.take_if(|it| it.0 == grant);
                 self.handle_absence(number, desk, grant);
-            }
-            (Verb::Repeat, true) if !self.crane(number).queued.contains(&request) => {
-                self.desk(desk).note_repeated();
             }
             (Verb::Check | Verb::Restore, true) => self.serve(number, desk, grant),
             (Verb::Check | Verb::Repeat, false) => self.handle_absence(number, desk, grant),
@@ -323,24 +335,17 @@ impl Host {
         };
         let is_of_driver = crane.is_driven_by(grant);
         let is_same = |it: &Queued| (it.verb, it.desk, it.grant) == (verb, desk, grant);
-        // An answer that is on its way is older than a repeated command.
-        if !if verb == Verb::Repeat {
-            crane.queued.iter().any(is_same)
-        } else {
-            crane.requests().any(is_same)
-        } {
+        if !crane.requests().any(is_same) {
             crane.queued.push(Queued { verb, desk, grant, is_of_driver });
         }
-        crane.driver.take_if(|it| match verb {
-            Verb::Watch | Verb::Offer => it.desk == desk,
-            Verb::Demote | Verb::End => is_of_driver,
-            Verb::Control | Verb::Repeat | Verb::Check | Verb::Restore => false,
-        });
-        crane.offered.take_if(|it| it.grant == grant && matches!(verb, Verb::Demote | Verb::End));
+        if matches!(verb, Verb::Demote | Verb::End) {
+            crane.driver.take_if(|it| it.grant == grant);
+            crane.offered.take_if(|it| it.grant == grant);
+        }
         self.offer_question(number);
     }
 
-    fn offer_question(&mut self, number: u16) {
+    pub(super) fn offer_question(&mut self, number: u16) {
         let effect = Effect::Ask { crane: number };
         if self.crane(number).has_question() && !self.effects.contains(&effect) {
             self.effects.push_back(effect);

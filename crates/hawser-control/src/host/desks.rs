@@ -3,16 +3,19 @@
 //! A claim may be older than what the host has done or read since. So it counts against a grant only once it has seen the
 //! ticket that was issued after that.
 
-use hawser_wire::Time;
-use hawser_wire::format::record::{Grant, Verb};
+use std::collections::BTreeSet;
 
-use super::commands::Command;
+use hawser_wire::format::record::{Grant, Verb};
+use hawser_wire::{Time, TimeDelta};
+
+use super::assignments::Turn;
 use super::cranes::Driver;
 use super::releases::Pending;
 use super::service::{Service, Step};
-use super::{Effect, Host};
-use crate::note::{self, Age, Ended, Stay, Terms};
-use crate::{Assignment, Cause, Claim, Date, Mode, NOTE_DEADLINE, Offer};
+use super::{Assign, CommandId, Effect, Failure, Host, Refusal};
+use crate::note::{self, Stay, Terms};
+use crate::order::latest_of;
+use crate::{Assignment, Cause, Claim, Given, Mode, Offer};
 
 /// A desk holds one grant, but it may have missed a few since.
 const MOST_ENDED: usize = 4;
@@ -22,16 +25,27 @@ pub(super) struct Desk {
     pub may_control: bool,
     /// It may drive directly, with tokens of this version.
     pub direct: Option<u32>,
+    /// Its own file has a direct drive, from this [distance](crate::DriveTerms::distance).
+    pub distance: Option<TimeDelta>,
     pub is_heard: bool,
     /// If it is not heard, that may only be a stall.
     pub is_expected: bool,
     /// Its last. It may be of an earlier session, and has then seen no ticket.
     pub claim: Option<Claim>,
     pub service: Option<Service>,
-    pub command: Option<Command>,
-    pub release: Option<Pending>,
-    /// When the last command was given that has changed it.
-    pub commanded: Date,
+    /// The ticket with which it was last offered one.
+    pub offered_at: u64,
+    pub turn: Option<Turn>,
+    /// The assignments that wait for theirs, by their dates.
+    pub waiting: Vec<(CommandId, Assign)>,
+    pub releases: Vec<Pending>,
+    /// The cranes whose word those wait for.
+    pub awaited: BTreeSet<u16>,
+    /// When this host's last assignment was given that may have acted, and by when its last release.
+    pub assigned: Given,
+    pub released_by: Time,
+    /// No other command in the revision of its claim was given after this.
+    pub others_by: Time,
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
@@ -40,6 +54,16 @@ pub(super) struct Desk {
     /// What it is told, and the ticket of that.
     terms: Terms,
     pub ticket: u64,
+}
+
+/// A grant that the host has ended, or has found ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Ended {
+    pub grant: Grant,
+    pub crane: u16,
+    pub cause: Cause,
+    /// The crane has said that it does not have the grant.
+    pub at_crane: bool,
 }
 
 /// What a host can say of a desk.
@@ -67,14 +91,16 @@ impl Desk {
     pub fn unchecked(&self) -> Option<&Assignment> {
         match &self.service {
             Some(it) => Some(&it.assignment).filter(|_| it.is_confirmed && !it.is_listed),
-            None => self.claimed().filter(|_| self.command.is_none()),
+            None => self.claimed(),
         }
     }
 
-    /// Whether it has control of a crane, at any host, as far as this one knows.
-    pub fn controls(&self) -> bool {
-        let held = self.service.as_ref().map(|it| &it.assignment).or(self.claimed());
-        held.is_some_and(|it| it.mode == Mode::Control)
+    /// A release that it has yet to judge comes first.
+    pub fn may_begin_turn(&self) -> bool {
+        !self.waiting.is_empty()
+            && self.turn.is_none()
+            && self.claim_since(0).is_some()
+            && !self.has_open_release()
     }
 
     /// The assignments in its last claim.
@@ -115,9 +141,9 @@ impl Desk {
 
     fn new_terms(&self, stay: Option<(Grant, Stay)>) -> Terms {
         let repeat =
-            self.command.as_ref().filter(|it| it.verb == note::Verb::Repeat && it.ticket.is_some());
+            self.turn.as_ref().filter(|it| it.committed().is_some_and(|it| it.is_repeat));
         let service = self.service.as_ref().and_then(|it| {
-            let operator = repeat.map_or(&it.assignment.operator, |it| &it.operator).clone();
+            let operator = repeat.map_or(&it.assignment.operator, |it| &it.wish().operator).clone();
             Some(note::Service {
                 assignment: Assignment { operator, ..it.assignment.clone() },
                 began: it.began?,
@@ -127,14 +153,10 @@ impl Desk {
                 cause: if repeat.is_some() { Cause::Assigned } else { it.cause },
             })
         });
-        let (command, may_end_drive) = match (&self.command, self.release) {
-            (Some(it), _) => (it.ticket.map(|ticket| (it.verb, ticket)), it.may_end_drive),
-            (None, Some(it)) => {
-                (Some((note::Verb::LateRelease(it.grant), it.ticket)), it.may_end_drive)
-            }
-            (None, None) => (None, false),
-        };
-        Terms { command, may_end_drive, service, ended: self.ended.clone(), stay }
+        let turn = self.turn.as_ref().map(|it| it.note(service.as_ref().map(|it| it.assignment.grant)));
+        let ended = self.ended.iter().filter(|it| it.at_crane);
+        let ended = ended.map(|&Ended { grant, cause, .. }| note::Ended { grant, cause }).collect();
+        Terms { turn, release: self.release_note(), service, ended, stay }
     }
 
     fn is_behind(&self) -> bool {
@@ -149,18 +171,35 @@ impl Host {
     pub fn add_desk(&mut self, number: u16, may_control: bool, direct: Option<u32>) {
         let desk = self.desks.entry(number).or_default();
         (desk.may_control, desk.direct) = (may_control, direct);
-        if let Some(release) = self.parked.remove(&number) {
-            desk.release = Some(Pending { ticket: desk.ticket + 1, ..release });
-            self.publish(number);
-        }
         self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
+    }
+
+    /// Call it before each claim, with the distance in the desk's own file if it drives directly.
+    pub fn set_distance(&mut self, number: u16, distance: Option<TimeDelta>) {
+        self.desks.get_mut(&number).into_iter().for_each(|it| it.distance = distance);
+    }
+
+    /// Whether a desk has control of a crane or is about to get that, at any host, as far as this one knows.
+    pub(super) fn controls(&self, number: u16) -> bool {
+        let desk = &self.desks[&number];
+        let claim = desk.claim_since(0);
+        let claimed = claim.and_then(|it| it.holding.assignment.as_ref());
+        let claimed = claimed.filter(|it| desk.end_of(it.grant).is_none_or(|it| !it.at_crane));
+        // The host that serves a grant is the first to know that it only watches.
+        let served = self.assignment(number);
+        let other = claimed.filter(|it| served.is_none_or(|own| own.grant != it.grant));
+        let modes = served.into_iter().chain(other).map(|it| it.mode);
+        modes.chain(claim.and_then(|it| it.rival)).any(|it| it == Mode::Control)
     }
 
     /// The desk has left the host's file.
     pub fn remove_desk(&mut self, number: u16) {
         self.end_desk_session(number);
-        let release = self.desks.remove(&number).and_then(|it| it.release);
-        self.parked.extend(release.filter(|_| self.is_loading).map(|it| (number, it)));
+        if self.desks.contains_key(&number) {
+            self.finish(number, Err(Failure::InDoubt));
+            self.drop_releases(number);
+            self.desks.remove(&number);
+        }
         self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
     }
 
@@ -169,14 +208,19 @@ impl Host {
         let Some(desk) = self.desks.get_mut(&number) else { return };
         (desk.is_heard, desk.is_expected) = (false, false);
         desk.claim.iter_mut().for_each(|it| (it.number, it.seen, it.is_here) = (0, 0, false));
+        desk.forget_revisions();
+        for (id, _) in std::mem::take(&mut desk.waiting) {
+            self.answer(id, Err(Refusal::DeskUnheard.into()));
+        }
+        self.void_turn(number, Cause::DeskGone);
         // Unless the crane is here, the desk may be with another host by now. A direct drive needs no session with a host.
         let needs_it = |it: &Service| it.is_listed && !it.assignment.drives_directly();
-        let is_new = desk.command.as_ref().is_some_and(|it| it.verb == note::Verb::Assign);
-        match self.service(number).is_some_and(|it| is_new || (needs_it(it) && !self.is_stopping)) {
+        let ends = |it: &Service| !it.is_confirmed || (needs_it(it) && !self.is_stopping);
+        match self.service(number).is_some_and(ends) {
             true => self.end(number, Cause::DeskGone),
             false => _ = self.leave(number, Cause::DeskGone),
         }
-        self.settle_release(number);
+        self.settle_releases(None, number);
         self.publish(number);
     }
 
@@ -186,7 +230,7 @@ impl Host {
         if std::mem::replace(&mut desk.is_heard, is_heard) && !is_heard {
             self.probe(number);
         }
-        self.settle_release(number);
+        self.settle_releases(None, number);
         self.publish(number);
     }
 
@@ -195,24 +239,18 @@ impl Host {
         let Some(desk) = self.desks.get_mut(&number) else { return };
         desk.is_expected = is_expected;
         if !is_expected {
-            self.settle_release(number);
+            self.settle_releases(None, number);
             self.publish(number);
         }
     }
 
-    /// Takes in a claim that was not written before `sent_at`, and is newer than the desk's last.
-    pub fn handle_claim(&mut self, now: Time, number: u16, claim: Claim, sent_at: Time) {
+    /// Takes in a claim that is newer than the desk's last.
+    pub fn handle_claim(&mut self, now: Time, number: u16, claim: Claim) {
         let Some(desk) = self.desks.get_mut(&number) else { return };
-        let date = claim.age.date(sent_at);
-        // Another host may have repeated the assignment that this one has failed to end.
-        if date.is_after(desk.commanded) {
-            let held = claim.holding.assignment.as_ref().map(|it| it.grant);
-            desk.ended.retain(|it| it.at_crane || Some(it.grant) != held);
-        }
-        desk.commanded.advance(date);
+        let bound = latest_of(now, TimeDelta::from_nanos(claim.age_ns));
+        let is_known = desk.claim_since(0).is_some_and(|it| it.revision == claim.revision);
+        desk.others_by = if is_known { bound.min(desk.others_by) } else { bound };
         let wants_reply = claim.wants_reply;
-        let is_offered = desk.command.as_ref().is_none_or(|it| it.verb == note::Verb::Release);
-        desk.release.take_if(|it| is_offered && claim.seen >= it.ticket);
         (desk.claim, desk.freed) = (Some(claim), None);
         self.follow(now, number);
         if wants_reply {
@@ -220,17 +258,19 @@ impl Host {
         }
     }
 
-    /// Draws all conclusions about a desk. Call it also when a command's time is over.
+    /// Draws all conclusions about a desk. Call it also regularly while a command waits.
     pub fn follow(&mut self, now: Time, number: u16) {
         if !self.desks.contains_key(&number) {
             return;
         }
-        self.expire(now, number);
+        self.judge_releases(number);
+        self.end_released_grants(number);
         self.compare_service(number);
         self.compare_operator(number);
         self.compare_drivers(number);
         self.advance(number);
-        self.settle(number);
+        self.follow_turns(now, number);
+        self.settle_releases(Some(now), number);
         self.ask_about_claim(number);
         self.publish(number);
     }
@@ -288,10 +328,11 @@ impl Host {
             let is_served =
                 desk.service.as_ref().is_some_and(|it| it.assignment.grant == driver.grant);
             let claim = desk.claim_since(driver.ticket).filter(|_| !is_served);
-            // Only the host that has made a grant can confirm it.
-            let has_left = claim.is_some_and(|Claim { holding, .. }| {
-                !holding.is_confirmed
-                    || holding.assignment.iter().all(|it| it.grant != driver.grant)
+            // Only the host that has made a grant can confirm it, and only while the desk is reserved.
+            let has_left = claim.is_some_and(|Claim { holding, rival, reserved, .. }| {
+                let has_it = holding.assignment.iter().any(|it| it.grant == driver.grant);
+                holding.leaving.iter().any(|it| it.grant == driver.grant)
+                    || (!(has_it && holding.is_confirmed) && rival.is_none() && reserved.is_none())
             });
             if has_left || desk.end_of(driver.grant).is_some() {
                 self.desk(number).note_end((crane, driver.grant), Cause::DeskGone, false);
@@ -301,7 +342,7 @@ impl Host {
     }
 
     /// Asks the crane about what the desk claims and does not get here, or has left.
-    fn ask_about_claim(&mut self, number: u16) {
+    pub(super) fn ask_about_claim(&mut self, number: u16) {
         let desk = &self.desks[&number];
         let leaving = desk.claim.as_ref().and_then(|it| it.holding.leaving.as_ref());
         let is_unsettled = |it: &&Assignment| {
@@ -357,26 +398,19 @@ impl Host {
         self.desks.get(&number).is_some_and(|it| it.is_heard && it.is_behind())
     }
 
-    /// What to tell a desk now. A command that it has not had must not arrive after it has failed.
+    /// What to tell a desk now.
     pub fn offer(&self, now: Time, number: u16) -> Option<Offer> {
         let desk = self.desks.get(&number)?;
-        if let Some(command) = &desk.command {
-            let has_it = command.ticket.and_then(|it| desk.claim_since(it)).is_some();
-            // Until the crane has answered, the desk would only hear that its last crane has gone.
-            let is_early = command.verb == note::Verb::Assign && command.ticket.is_none();
-            if is_early
-                || (command.ticket.is_some() && !has_it && now + NOTE_DEADLINE > command.fails_at)
-            {
-                return None;
-            }
+        // Until the crane has accepted its epochs, the desk would only hear that its last crane has gone.
+        if desk.service.as_ref().is_some_and(|it| !it.is_confirmed && it.began.is_none()) {
+            return None;
         }
-        let date = desk.command.as_ref().map(|it| it.date).or(desk.release.map(|it| it.date));
         Some(Offer {
             ticket: desk.ticket,
             seen: desk.claim.as_ref().map_or(0, |it| it.number),
             wants_reply: desk.is_behind(),
             terms: desk.terms.clone(),
-            age: Age::of(now, date.unwrap_or(desk.commanded)),
+            at_ns: now.as_nanos(),
         })
     }
 
@@ -426,10 +460,5 @@ impl Host {
 impl Host {
     pub(crate) fn began(&self, desk: u16) -> Option<u64> {
         self.service(desk).filter(|it| it.step >= Step::Desk)?.began
-    }
-
-    /// Whether the desk has answered its last command, whose end has issued one more ticket.
-    pub(crate) fn has_word_of(&self, desk: u16) -> bool {
-        self.desks[&desk].claim_since(self.desks[&desk].ticket - 1).is_some()
     }
 }

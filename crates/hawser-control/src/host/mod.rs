@@ -2,28 +2,32 @@
 //!
 //! | | has |
 //! | --- | --- |
-//! | `commands` | assignments, and all commands from their start to their outcome |
+//! | `commands` | what it can be commanded, and how that can fail |
+//! | `revisions` | the revision of a desk that a command may name |
+//! | `assignments` | the turns of a desk's assignments, from their start to their outcome |
+//! | `commits` | the step in which a crane commits one |
 //! | `releases` | releases, and the words that confirm them |
 //! | `cranes` | the questions to a crane, and what follows from its answers |
 //! | `desks` | the offers to a desk, and what follows from its claims |
 //! | `service` | the steps in which streams are joined, and the ways in which that ends |
 
+mod assignments;
 mod commands;
+mod commits;
 mod cranes;
 mod desks;
 mod releases;
+mod revisions;
 mod service;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use hawser_wire::format::record::Grant;
 
-pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Direct, Refusal};
+pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Failure, Refusal, Release};
 use self::cranes::Crane;
 use self::desks::Desk;
 pub use self::desks::Listing;
-use self::releases::Pending;
-pub use self::releases::Release;
 use crate::{Assignment, Cause};
 
 /// All that one host knows of its cranes and desks, each by its number. Poll its [effects](Self::poll_effect) after each call.
@@ -31,8 +35,8 @@ use crate::{Assignment, Cause};
 pub struct Host {
     cranes: BTreeMap<u16, Crane>,
     desks: BTreeMap<u16, Desk>,
-    /// The releases of the desks that a reload has removed, and may add again.
-    parked: BTreeMap<u16, Pending>,
+    /// The number of the last turn or release.
+    last_command: u64,
     last_grant: Grant,
     /// The number of the last question to any crane.
     last_question: u64,
@@ -67,19 +71,19 @@ pub enum Effect {
     /// Send the desk its [offer](Host::offer).
     Tell { desk: u16 },
     /// A command has this outcome.
-    Done { command: CommandId, outcome: Result<(), Refusal> },
+    Done { command: CommandId, outcome: Result<(), Failure> },
 }
 
 impl Host {
     /// Its grants count up from `seed`, which must be far from those of all other hosts and runs. It begins as loading.
     pub fn new(seed: u64) -> Self {
-        let (cranes, desks, parked, last_question, has_started, is_stopping, effects) =
+        let (cranes, desks, last_command, last_question, has_started, is_stopping, effects) =
             Default::default();
         let (last_grant, is_loading) = (seed, true);
         Self {
             cranes,
             desks,
-            parked,
+            last_command,
             last_grant,
             last_question,
             has_started,
@@ -97,7 +101,6 @@ impl Host {
     /// Whether it is adding and removing its peers, as in a start or a reload.
     pub fn set_loading(&mut self, is_loading: bool) {
         (self.is_loading, self.has_started) = (is_loading, self.has_started || !is_loading);
-        self.parked.clear();
         Vec::from_iter(self.cranes.keys().copied())
             .into_iter()
             .for_each(|it| self.check_driver(it));

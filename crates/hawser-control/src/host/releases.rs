@@ -1,166 +1,240 @@
-//! A desk's release. It succeeds only on a word that was given after its start: the desk's, or else that of its cranes.
+//! A desk's releases. Each succeeds only on a word that was given after its start: the desk's, or else that of its cranes.
 
 use hawser_wire::Time;
-use hawser_wire::format::record::{Grant, Verb as Request};
+use hawser_wire::format::record::Verb as Request;
 
+use super::assignments::Stage;
 use super::cranes::Queued;
-use super::{CommandId, Host, Refusal};
-use crate::note::Verb;
-use crate::{Assignment, Cause, Date};
+use super::desks::Desk;
+use super::revisions::Condition;
+use super::{COMMAND_WITHIN, CommandId, Failure, Host, Refusal, Release};
+use crate::{Assignment, Cause, Mode, note};
 
-/// A command that leaves a desk with no crane.
-#[derive(Clone, Copy, Debug)]
-pub struct Release {
-    /// The desk's number.
-    pub desk: u16,
-    /// Otherwise it fails if the desk controls a crane.
-    pub may_end_drive: bool,
-    /// When it was given.
-    pub date: Date,
-    /// It fails unless it is confirmed by then.
-    pub fails_at: Time,
-}
-
-/// A desk's last release, until the desk has judged it. It outlasts its command.
+/// A release that has no outcome yet, or that the desk has yet to judge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Pending {
-    pub date: Date,
-    pub ticket: u64,
-    /// What the desk had, as far as the host knew.
-    pub grant: Option<Grant>,
-    pub may_end_drive: bool,
+    number: u64,
+    command: Release,
+    /// Who waits for its outcome, and until when.
+    caller: Option<(CommandId, Time)>,
+    condition: Condition,
+    /// An assignment at this host is later, so it is done only if the desk has no crane anyway.
+    is_overtaken: bool,
+    is_obeyed: bool,
+    /// It may have ended a grant although the desk does not say so.
+    has_acted: bool,
+    /// Only an answer to a later question is a word on it.
+    last_question: u64,
+}
+
+impl Desk {
+    /// Those that the desk has yet to obey.
+    fn open_releases(&self) -> impl Iterator<Item = &Pending> + Clone {
+        self.releases.iter().filter(|it| !it.is_obeyed)
+    }
+
+    pub(super) fn has_open_release(&self) -> bool {
+        self.open_releases().next().is_some()
+    }
+
+    pub(super) fn release_note(&self) -> Option<note::Release> {
+        let open = self.open_releases();
+        Some(note::Release {
+            number: open.clone().last()?.number,
+            revision: open.clone().filter_map(|it| it.condition.revision).max(),
+            given_by_ns: open.map(|it| it.command.given.latest).max()?.as_nanos(),
+            seen: self.claim.as_ref().map_or(0, |it| it.number),
+        })
+    }
+
+    /// A revision is good only in its session, and the word on a release that has named one may have been lost.
+    pub(super) fn forget_revisions(&mut self) {
+        for release in &mut self.releases {
+            release.has_acted |= std::mem::take(&mut release.condition).revision.is_some();
+        }
+    }
 }
 
 impl Host {
-    /// Starts a release, after which nothing that the desk writes passes this host. It gives nobody control, so it may be
-    /// of any age, unless it would undo a later assignment.
-    pub fn release(&mut self, now: Time, id: CommandId, command: Release) -> Result<(), Refusal> {
-        let Release { desk: number, may_end_drive, date, fails_at } = command;
-        let desk = self.desks.get(&number).ok_or(Refusal::DeskUnheard)?;
-        let claimed = desk.claim.as_ref().and_then(|it| it.holding.assignment.clone());
-        let has_crane = desk.service.is_some()
-            || claimed.as_ref().is_some_and(|it| desk.end_of(it.grant).is_none());
-        let driven = self.driven_by(number);
-        let is_later =
-            |crane: u16| desk.service.is_none() && !date.follows(self.cranes[&crane].commanded);
-        if !may_end_drive && desk.controls() {
-            return Err(Refusal::Controls);
-        } else if (has_crane && !date.follows(desk.commanded))
-            || driven.iter().any(|it| is_later(it.0))
-        {
-            return Err(Refusal::TooOld);
+    /// Takes a release, whose outcome is a [`Done`](super::Effect::Done). That comes within [`COMMAND_WITHIN`].
+    pub fn release(&mut self, now: Time, id: CommandId, command: Release) {
+        let Release { desk: number, may_end_drive, given } = command;
+        let Some(desk) = self.desks.get(&number) else {
+            return self.answer(id, Err(Refusal::DeskUnheard.into()));
+        };
+        // A stop wins against each assignment with an earlier date, whenever that has arrived.
+        let last = desk.turn.as_ref().map_or(desk.assigned, |it| it.given().later(desk.assigned));
+        let is_overtaken = given.earliest < last.earliest;
+        let has_crane = desk.turn.is_some() || desk.service.is_some() || desk.claimed().is_some();
+        let gives_control = desk.turn.as_ref().is_some_and(|it| it.wish().mode == Mode::Control);
+        if !may_end_drive && (gives_control || self.controls(number)) {
+            return self.answer(id, Err(Refusal::Controls.into()));
+        } else if is_overtaken && has_crane {
+            return self.answer(id, Err(Refusal::TooOld.into()));
         }
-        let served = self.assignment(number).map(|it| it.grant);
-        let grant = served.or(claimed.as_ref().map(|it| it.grant));
-        let grant = grant.or(driven.first().map(|it| it.1.grant));
-        // The grant of another host's crane stays until the desk has judged the command.
-        let driven = driven.iter().map(|it| self.drive_of(it.0, it.1));
-        let own = Vec::from_iter(driven.chain(claimed.filter(|it| self.has_crane_of(it))));
-        self.desk(number).commanded.advance(date);
-        self.end(number, Cause::Released);
-        for assignment in &own {
-            if self.desks[&number].end_of(assignment.grant).is_none_or(|it| !it.at_crane) {
-                self.revoke(number, assignment, Cause::Released);
-            }
-        }
-        let command = self.start(number, id, Verb::Release, (date, fails_at), may_end_drive);
-        command.has_acted |= served.is_some() || !own.is_empty();
-        let (mut date, may_end_drive) = (command.date, command.may_end_drive);
+        self.last_command += 1;
+        let release = Pending {
+            number: self.last_command,
+            command,
+            caller: Some((id, now + COMMAND_WITHIN)),
+            condition: Condition::default(),
+            is_overtaken,
+            is_obeyed: false,
+            has_acted: desk.turn.is_some(),
+            last_question: self.last_question,
+        };
+        self.void_turn(number, Cause::Released);
         let desk = self.desk(number);
-        desk.release.iter().for_each(|it| date.advance(it.date));
-        desk.release = Some(Pending { date, ticket: desk.ticket + 1, grant, may_end_drive });
+        desk.released_by = desk.released_by.max(given.latest);
+        desk.releases.push(release);
         self.follow(now, number);
-        Ok(())
     }
 
-    /// A crane has named its driver in the first answer of a session. A release that is pending ends that drive, unless a
-    /// later command has repeated it.
-    pub(super) fn resume_release(&mut self, crane: u16, number: u16, grant: Grant) {
-        let commanded = self.cranes[&crane].commanded;
-        let Some(desk) = self.desks.get_mut(&number) else { return };
-        let ends_it =
-            |it: Pending| it.grant == Some(grant) && it.may_end_drive && it.date.follows(commanded);
-        if desk.release.is_some_and(ends_it) {
-            desk.note_end((crane, grant), Cause::Released, false);
+    /// A desk may be dead or deaf. So a release also ends its grants at this host's cranes, if it follows all their commands.
+    pub(super) fn end_released_grants(&mut self, number: u16) {
+        let Some(desk) = self.desks.get(&number).filter(|it| it.has_open_release()) else { return };
+        let driven = self.driven_by(number).into_iter().map(|it| self.drive_of(it.0, it.1));
+        let claimed = desk.claim.iter().flat_map(|it| it.holding.assignment.clone());
+        let all = self.assignment(number).cloned().into_iter().chain(driven).chain(claimed);
+        for assignment in Vec::from_iter(all.filter(|it| self.has_crane_of(it))) {
+            let Assignment { crane, grant, mode, .. } = assignment;
+            let inherited_by = self.cranes[&crane].inherited_by;
+            let ends_it = |it: &&mut Pending| {
+                !(it.is_obeyed || it.is_overtaken)
+                    && it.command.given.earliest >= inherited_by
+                    && (it.command.may_end_drive || mode == Mode::Watch)
+            };
+            let desk = self.desk(number);
+            let has_ended = desk.end_of(grant).is_some_and(|it| it.at_crane);
+            let releases = desk.releases.iter_mut().filter(|_| !has_ended).filter(ends_it);
+            if releases.map(|it| it.has_acted = true).count() == 0 {
+                continue;
+            } else if self.assignment(number).is_some_and(|it| it.grant == grant) {
+                self.leave(number, Cause::Released);
+            }
+            self.revoke(number, (crane, grant), Cause::Released);
         }
-        desk.commanded.advance(commanded);
+    }
+
+    /// Has the desk judge its releases, and drops those that it has obeyed or must refuse.
+    pub(super) fn judge_releases(&mut self, number: u16) {
+        for index in (0..self.desks[&number].releases.len()).rev() {
+            let desk = &self.desks[&number];
+            let (mut release, Some(claim)) = (desk.releases[index], desk.claim_since(0)) else {
+                return;
+            };
+            let has_crane = claim.holding.assignment.is_some();
+            let Release { given, may_end_drive, .. } = release.command;
+            release.is_obeyed |= claim.released >= release.number;
+            let verdict = match release {
+                Pending { is_obeyed: true, .. } => Ok(()),
+                Pending { is_overtaken: true, .. } => Err(Refusal::TooOld),
+                _ => self.name_revision(number, &mut release.condition, (given.earliest, may_end_drive)),
+            };
+            self.desk(number).releases[index] = release;
+            if let Some(refusal) = verdict.err().filter(|&it| has_crane || it == Refusal::Controls) {
+                let failure =
+                    if release.has_acted { Failure::Unknown(Cause::Displaced) } else { refusal.into() };
+                release.caller.into_iter().for_each(|it| self.answer(it.0, Err(failure)));
+                self.desk(number).releases.remove(index);
+            }
+        }
+    }
+
+    /// Answers each release whose outcome is known, or whose time is over by `now`. Of those that the desk has yet to
+    /// judge then, it keeps all that no other stands for.
+    pub(super) fn settle_releases(&mut self, now: Option<Time>, number: u16) {
+        for index in 0..self.desks[&number].releases.len() {
+            let release = self.desks[&number].releases[index];
+            let Some((id, fails_at)) = release.caller else { continue };
+            let outcome = self.outcome_of(number, &release);
+            let is_over = now.is_some_and(|it| it >= fails_at);
+            if let Some(outcome) = outcome.or_else(|| is_over.then(|| self.last_outcome_of(number, &release))) {
+                self.desk(number).releases[index].caller = None;
+                self.answer(id, outcome);
+            }
+        }
+        let desk = self.desk(number);
+        let all = desk.releases.clone();
+        let stands_for = |new: &Pending, old: &Pending| {
+            new.number > old.number
+                && new.command.given.earliest >= old.command.given.earliest
+                && (new.command.may_end_drive || !old.command.may_end_drive)
+        };
+        desk.releases.retain(|old| {
+            old.caller.is_some() || !(old.is_obeyed || all.iter().any(|new| stands_for(new, old)))
+        });
+        if desk.releases.iter().all(|it| it.caller.is_none()) {
+            desk.awaited.clear();
+        }
     }
 
     /// A desk that is heard says what it has stopped driving, until some host brings it the crane's word on that.
-    pub(super) fn settle_release(&mut self, number: u16) {
+    fn outcome_of(&mut self, number: u16, release: &Pending) -> Option<Result<(), Failure>> {
         let desk = &self.desks[&number];
-        let Some(command) = desk.command.as_ref().filter(|it| it.verb == Verb::Release) else {
-            return;
-        };
-        let ends_a_drive = self.ends(number).any(|it| it.is_of_driver);
-        let outcome = match command.ticket.and_then(|it| desk.claim_since(it)) {
-            Some(claim) if Some(claim.refused) == command.ticket && !command.has_acted => {
-                let lacks_right = !command.may_end_drive && desk.controls();
-                Err(if lacks_right { Refusal::Controls } else { Refusal::TooOld })
-            }
-            Some(claim)
-                if Some(claim.refused) == command.ticket || claim.holding.assignment.is_some() =>
-            {
-                Err(Refusal::Ended(Cause::Displaced))
-            }
-            Some(claim) if claim.holding.leaving.is_none() && !ends_a_drive => Ok(()),
-            _ if self.ends(number).next().is_some() => return,
+        let ends_a_drive = || self.ends(number).any(|it| it.is_of_driver);
+        match desk.claim_since(0).filter(|_| release.is_obeyed).map(|it| &it.holding) {
+            _ if desk.turn.as_ref().is_some_and(|it| matches!(it.stage, Stage::Asked(_, Some(_)))) => None,
+            Some(it) if it.assignment.is_some() => Some(Err(Failure::Unknown(Cause::Displaced))),
+            Some(it) if it.leaving.is_none() && !it.is_unsettled && !ends_a_drive() => Some(Ok(())),
+            _ if self.ends(number).next().is_some() => None,
             // A desk that is heard may be deaf, so its crane is asked too.
-            _ if desk.is_heard && !self.is_unaware(number) => return,
-            _ => match (self.silent_witnesses(number), desk.is_heard) {
-                (None, false) if desk.is_expected => return,
-                (None, false) => Err(Refusal::DeskUnheard),
-                (Some(cranes), false) if cranes.is_empty() => Ok(()),
-                (cranes, _) => return self.ask_witnesses(number, cranes.unwrap_or_default()),
+            _ if desk.is_heard && !self.is_unaware(number) => None,
+            _ => match (self.silent_witnesses(number, release), desk.is_heard) {
+                (None, false) if !desk.is_expected => Some(Err(Failure::Unheard)),
+                (Some(cranes), false) if cranes.is_empty() => Some(Ok(())),
+                (cranes, _) => {
+                    self.ask_witnesses(number, cranes.unwrap_or_default());
+                    None
+                }
             },
-        };
-        self.finish(number, outcome);
+        }
     }
 
-    /// Ends a release whose time is over.
-    pub(super) fn expire_release(&mut self, number: u16) {
+    /// That of a release whose time is over.
+    fn last_outcome_of(&self, number: u16, release: &Pending) -> Result<(), Failure> {
         let desk = &self.desks[&number];
-        let ticket = desk.command.as_ref().and_then(|it| it.ticket);
-        let has_it = ticket.and_then(|it| desk.claim_since(it)).is_some()
-            || desk.claim.iter().any(|it| it.holds_back == ticket);
         let is_there = desk.is_heard || desk.is_expected;
-        let outcome = if (is_there && has_it) || self.ends(number).next().is_some() {
-            Err(Refusal::Ended(Cause::Unconfirmed))
-        } else if self.is_unaware(number) && self.has_witnessed(number) {
+        let has_witnessed = || self.silent_witnesses(number, release).is_some_and(|it| it.is_empty());
+        if (is_there && release.is_obeyed) || self.ends(number).next().is_some() {
+            Err(Failure::Unknown(Cause::Unconfirmed))
+        } else if self.is_unaware(number) && has_witnessed() {
             Ok(())
         } else {
-            Err(Refusal::DeskUnheard)
-        };
-        self.finish(number, outcome);
+            Err(Failure::Unheard)
+        }
     }
 
-    /// Whether the desk has answered its last release.
+    /// The desk has left the host's file.
+    pub(super) fn drop_releases(&mut self, number: u16) {
+        for release in std::mem::take(&mut self.desk(number).releases) {
+            release.caller.into_iter().for_each(|it| self.answer(it.0, Err(Failure::Unheard)));
+        }
+    }
+
+    /// Whether the desk has obeyed its last release.
     pub fn knows_of_release(&self, number: u16) -> bool {
-        self.desks.get(&number).is_some_and(|it| it.release.is_none())
+        self.desks.get(&number).is_some_and(|it| !it.has_open_release())
     }
 
-    /// Whether it still claims a crane. One that has obeyed holds back its word only while a crane may deliver its commands.
+    /// Whether it still claims a crane.
     fn is_unaware(&self, number: u16) -> bool {
         self.desks[&number].claim.iter().any(|it| it.holding.assignment.is_some())
     }
 
-    fn has_witnessed(&self, number: u16) -> bool {
-        self.silent_witnesses(number).is_some_and(|it| it.is_empty())
-    }
-
     fn ask_witnesses(&mut self, number: u16, cranes: Vec<u16>) {
-        cranes.iter().for_each(|&it| self.ask_again(it, number));
-        self.desk(number).command.iter_mut().for_each(|it| it.awaited.extend(&cranes));
+        if self.desks[&number].awaited.is_empty() {
+            cranes.iter().for_each(|&it| self.ask_again(it, number));
+            self.desk(number).awaited.extend(&cranes);
+        }
     }
 
     /// A crane that a desk's release waits for has answered, or has lost its session.
     pub(super) fn note_witness(&mut self, crane: u16, number: u16) {
-        let Some(command) = self.desks.get_mut(&number).and_then(|it| it.command.as_mut()) else {
-            return;
-        };
-        command.awaited.remove(&crane);
-        if command.awaited.is_empty() || self.cranes[&crane].run.is_none() {
-            self.settle_release(number);
+        let Some(desk) = self.desks.get_mut(&number) else { return };
+        desk.awaited.remove(&crane);
+        if desk.awaited.is_empty() || self.cranes[&crane].run.is_none() {
+            self.settle_releases(None, number);
             self.publish(number);
         }
     }
@@ -174,8 +248,8 @@ impl Host {
     }
 
     /// The word of the cranes that a desk has last had, or else of all, can stand in for its own. These have not answered
-    /// since its release began. There are none if one has no session, or was not free of the desk when it last answered.
-    fn silent_witnesses(&self, number: u16) -> Option<Vec<u16>> {
+    /// since the release began. There are none if one has no session, or was not free of the desk when it last answered.
+    fn silent_witnesses(&self, number: u16, release: &Pending) -> Option<Vec<u16>> {
         let desk = &self.desks[&number];
         let is_over = |it: &Assignment| {
             self.has_crane_of(it) && desk.end_of(it.grant).is_some_and(|it| it.at_crane)
@@ -185,9 +259,10 @@ impl Host {
             cranes.extend(self.cranes.keys());
         }
         let has_session = |it: &u16| self.cranes.get(it).is_some_and(|it| it.run.is_some());
-        let can_tell = !cranes.is_empty() && cranes.iter().all(has_session);
-        let since = desk.command.as_ref()?.last_question;
-        cranes.retain(|it| self.cranes.get(it).is_some_and(|it| it.answered <= since));
+        let can_tell = !cranes.is_empty()
+            && cranes.iter().all(has_session)
+            && desk.claim.iter().all(|it| it.rival.is_none());
+        cranes.retain(|it| self.cranes.get(it).is_some_and(|it| it.answered <= release.last_question));
         (can_tell && desk.named().all(is_over) && self.driven_by(number).is_empty())
             .then_some(cranes)
     }
@@ -196,7 +271,7 @@ impl Host {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{COMMAND_WITHIN, Effect, Given};
+    use crate::Effect;
 
     #[test]
     fn a_desk_that_may_only_have_stalled_fails_no_release_as_unheard() {
@@ -211,23 +286,19 @@ mod tests {
             host.add_desk(1, true, None);
             host.set_desk_expected(1, true);
             host.set_desk_heard(1, true);
-            let (date, fails_at) = (Given::from(now).into(), now + COMMAND_WITHIN);
-            host.release(now, 1, Release { desk: 1, may_end_drive: true, date, fails_at }).unwrap();
-            // It has just started, so it holds its word back.
+            host.release(now, 1, Release { desk: 1, may_end_drive: true, given: now.into() });
+            // It has just started, so a crane may still deliver its commands.
             let mut desk = crate::Desk::restarted(now);
             desk.add_host(0, "host");
-            desk.handle_offer(0, &host.offer(now, 1).unwrap(), now);
-            host.handle_claim(now, 1, desk.claim(now, 0, true), now);
+            desk.handle_offer(now, 0, &host.offer(now, 1).unwrap(), now);
+            host.handle_claim(now, 1, desk.claim(now, 0, true));
             host.set_desk_heard(1, false);
             assert_eq!(outcome(&mut host), None);
             host.set_desk_expected(1, !stays_silent);
-            host.follow(fails_at, 1);
-            let refusal = if stays_silent {
-                Refusal::DeskUnheard
-            } else {
-                Refusal::Ended(Cause::Unconfirmed)
-            };
-            assert_eq!(outcome(&mut host), Some(Err(refusal)));
+            host.follow(now + COMMAND_WITHIN, 1);
+            let failure =
+                if stays_silent { Failure::Unheard } else { Failure::Unknown(Cause::Unconfirmed) };
+            assert_eq!(outcome(&mut host), Some(Err(failure)));
         }
     }
 }

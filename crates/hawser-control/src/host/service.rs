@@ -8,7 +8,7 @@
 use hawser_wire::Time;
 use hawser_wire::format::record::{Grant, Verb};
 
-use super::{Effect, Host, Refusal};
+use super::{Effect, Host};
 use crate::{Assignment, Cause, Mode, NOBODY};
 
 /// What a host does for one desk.
@@ -22,7 +22,7 @@ pub(super) struct Service {
     pub drives: bool,
     /// The ticket with which the desk was last offered it.
     pub began: Option<u64>,
-    /// Its command has succeeded, here or at another host.
+    /// The desk may keep the grant: the crane has committed it, and the desk has been offered it here or at another host.
     pub is_confirmed: bool,
     /// That of its last change.
     pub cause: Cause,
@@ -88,16 +88,13 @@ impl Host {
         self.follow(now, desk);
     }
 
-    /// Starts at the first step.
+    /// Starts at the first step. A driver's epochs must have been asked for.
     pub(super) fn begin(&mut self, desk: u16, mut service: Service) {
         let Assignment { crane, mode, is_direct, .. } = service.assignment;
         (service.step, service.drives) = (Step::Crane, mode == Mode::Control && !is_direct);
         let cause = service.assignment.drives_directly().then_some(Cause::Assigned);
         self.effects.push_back(Effect::Hide { desk, cause });
         self.effects.extend(cause.map(|_| Effect::Copy { crane }));
-        if service.drives {
-            self.renew(crane, desk, false);
-        }
         self.desk(desk).service = Some(service);
     }
 
@@ -106,7 +103,7 @@ impl Host {
         let own = self.desks.get(&desk).filter(|_| !self.is_stopping)?;
         let assignment = match &own.service {
             Some(service) => Some(&service.assignment).filter(|_| service.is_confirmed),
-            None => own.claimed().filter(|_| own.command.is_none()),
+            None => own.claimed(),
         };
         assignment.filter(|it| (it.crane, it.grant) == (crane, grant)).cloned()
     }
@@ -142,6 +139,7 @@ impl Host {
                 desk,
                 Service { began, is_confirmed: true, ..Service::new(assignment, cause) },
             );
+            self.driven(desk).into_iter().for_each(|crane| self.renew(crane, desk, false));
         }
         self.mark_listed(desk);
     }
@@ -157,27 +155,24 @@ impl Host {
     /// Takes each step that has become possible.
     pub(super) fn advance(&mut self, desk: u16) {
         let Some(own) = self.desks.get_mut(&desk) else { return };
-        let is_idle = own.claimed().is_none_or(|it| it.mode == Mode::Watch);
         let Some(service) = &mut own.service else { return };
         let crane = service.assignment.crane;
         let is_direct = service.assignment.drives_directly();
-        // A desk calls its crane while the offer is on its way there, unless it would leave another host's drive for that.
-        let calls_early = is_direct && !service.is_confirmed && is_idle;
         if service.step == Step::Crane
-            && (service.is_listed || calls_early)
+            && service.is_listed
             && !(service.drives && self.cranes[&crane].is_renewing)
         {
             self.effects.extend(service.drives.then_some(Effect::Obey { crane, desk }));
             (service.step, service.began) = (Step::Desk, Some(own.ticket + 1));
+            (service.is_confirmed, own.offered_at) = (service.is_confirmed || !is_direct, own.ticket + 1);
         }
         let claim = own.claim.as_ref().filter(|it| it.is_here && Some(it.seen) >= service.began);
         if service.step == Step::Desk && claim.is_some() {
             self.effects.extend((!is_direct).then_some(Effect::Show { desk, crane }));
             service.step = if is_direct { Step::Streams } else { Step::Shown };
         }
-        let is_committed = service.is_confirmed || !is_direct;
-        if service.step == Step::Streams && is_committed && claim.is_some_and(|it| it.is_ready) {
-            (service.step, service.is_confirmed) = (Step::Done, true);
+        if service.step == Step::Streams && service.is_confirmed && claim.is_some_and(|it| it.is_ready) {
+            service.step = Step::Done;
             let (assignment, cause) = (Some(service.assignment.clone()), service.cause);
             self.effects.push_back(Effect::Changed { desk, assignment, cause, is_new: true });
         }
@@ -215,7 +210,6 @@ impl Host {
         } else {
             self.stop_commands(desk, false);
             self.request(crane, Verb::Demote, desk, grant);
-            self.interrupt(desk, Refusal::Ended(cause));
             let service = self.desk(desk).service.as_mut().expect("it was found above");
             (service.assignment.mode, service.cause) = (Mode::Watch, cause);
             // A direct driver has had no streams from this host. It gets them as any watcher does, on the crane's word.
@@ -235,16 +229,15 @@ impl Host {
     /// Ends the grant of a desk's service for good.
     pub(super) fn end(&mut self, desk: u16, cause: Cause) {
         if let Some(service) = self.leave(desk, cause) {
-            self.revoke(desk, &service.assignment, cause);
+            let Assignment { crane, grant, .. } = service.assignment;
+            self.revoke(desk, (crane, grant), cause);
         }
     }
 
-    /// Tells the desk and the crane that a grant has ended, and never serves it again.
-    pub(super) fn revoke(&mut self, desk: u16, assignment: &Assignment, cause: Cause) {
-        self.desk(desk).note_end((assignment.crane, assignment.grant), cause, false);
-        if self.has_crane_of(assignment) {
-            self.request(assignment.crane, Verb::End, desk, assignment.grant);
-        }
+    /// Has the crane end a grant, and serves that no more in their session. The desk hears of it on the crane's word.
+    pub(super) fn revoke(&mut self, desk: u16, (crane, grant): (u16, Grant), cause: Cause) {
+        self.desk(desk).note_end((crane, grant), cause, false);
+        self.request(crane, Verb::End, desk, grant);
     }
 
     /// Stops serving a desk, which may go on at another host.
@@ -259,7 +252,6 @@ impl Host {
     pub(super) fn cut(&mut self, desk: u16, cause: Cause) -> Option<Service> {
         self.service(desk)?;
         self.stop_commands(desk, cause == Cause::DeskGone);
-        self.interrupt(desk, Refusal::Ended(cause));
         self.desk(desk).service.take()
     }
 
@@ -273,7 +265,7 @@ impl Host {
         }
     }
 
-    fn renew(&mut self, crane: u16, origin: u16, runs_out: bool) {
+    pub(super) fn renew(&mut self, crane: u16, origin: u16, runs_out: bool) {
         self.crane(crane).is_renewing = true;
         self.effects.push_back(Effect::Renew { crane, origin, runs_out });
     }

@@ -16,7 +16,9 @@ pub type Grant = u64;
 pub struct Question {
     /// It rises with each. The crane carries out only one that is higher than all before it in the session.
     pub number: u64,
-    /// Those of its last [`Verb::Offer`].
+    /// From this time on the crane leaves out the requests that are [commands](Verb::is_command). It travels by the host's clock.
+    pub until: Option<Time>,
+    /// Those of its [`Verb::Offer`].
     pub terms: Option<DriveTerms>,
     /// The crane carries them out in this order.
     pub requests: ArrayVec<Request, MAX_REQUESTS>,
@@ -31,8 +33,6 @@ pub struct DriveTerms {
     pub distance: TimeDelta,
     /// The version of the desk's tokens. A host that knows of a later one ends the drive.
     pub version: u32,
-    /// The offer is void from this time on. It travels by the host's clock.
-    pub until: Time,
 }
 
 /// One thing to do to the record.
@@ -42,7 +42,7 @@ pub struct Request {
     /// The desk's number.
     pub desk: u16,
     pub grant: Grant,
-    /// Its command was given at least this long ago. It counts only for `Control`, `Offer` and `Repeat`.
+    /// Its command was given at least this long ago. It counts only for a [command](Verb::is_command).
     pub age: TimeDelta,
 }
 
@@ -63,7 +63,7 @@ pub enum Verb {
     End,
     /// The desk watches, as before the crane's restart, unless it has another grant.
     Restore,
-    /// The desk watches, and drives directly if it connects before the offer is void. Until then the last driver stays.
+    /// The desk watches, and drives directly if it connects within the question's time. Until then the last driver stays.
     Offer,
 }
 
@@ -80,8 +80,10 @@ pub struct Answer {
     pub driver: Option<(u16, Grant)>,
     /// That desk is the end of its own connection, under these terms' [`version`](DriveTerms::version).
     pub direct: Option<u32>,
-    /// The last command that has given control was given at least this long ago.
-    pub age: Option<TimeDelta>,
+    /// Each command from before this session was given at least this long ago.
+    pub age: TimeDelta,
+    /// The question has come after its time, so none of its commands has acted.
+    pub was_late: bool,
     /// How often its driver or its key has changed since it carried out the question. It repeats such an answer until the next question.
     pub changes: u8,
     /// Its key in direct drives, if it allows them.
@@ -99,38 +101,45 @@ impl Verb {
         Self::Restore,
         Self::Offer,
     ];
+
+    /// Whether it commits an assignment.
+    pub fn is_command(self) -> bool {
+        matches!(self, Self::Watch | Self::Control | Self::Repeat | Self::Offer)
+    }
 }
 
 impl Question {
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         write_varint(self.number, out);
-        out.push(flags([self.terms.is_some()]));
-        if let Some(DriveTerms { key, version, distance, until }) = self.terms {
+        out.push(flags([self.terms.is_some(), self.until.is_some()]));
+        if let Some(DriveTerms { key, version, distance }) = self.terms {
             out.extend(key.0);
             out.extend(version.to_be_bytes());
             write_varint(distance.as_micros(), out);
-            write_varint(until.as_nanos() / 1_000, out);
         }
+        self.until.into_iter().for_each(|it| write_varint(it.as_nanos() / 1_000, out));
         for Request { verb, desk, grant, age } in &self.requests {
             out.push(*verb as u8);
             out.extend(desk.to_be_bytes());
             out.extend(grant.to_be_bytes());
-            write_varint(age.as_micros() / 1_000, out);
+            write_varint(age.as_micros(), out);
         }
     }
 
     pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let (number, [has_terms]) = (reader.varint()?, reader.flags()?);
+        let (number, [has_terms, has_until]) = (reader.varint()?, reader.flags()?);
         let terms = has_terms.then(|| DriveTerms::read(reader)).transpose()?;
+        let until = has_until.then(|| reader.varint()).transpose()?;
+        let until = until.map(|it| Time::default() + TimeDelta::from_micros(it));
         let mut requests = ArrayVec::new();
         while !reader.is_empty() {
             let verb = *Verb::ALL.get(usize::from(reader.u8()?)).ok_or(DropReason::Malformed)?;
             let (desk, grant) = (u16::from_be_bytes(reader.array()?), reader.u64()?);
             let request =
-                Request { verb, desk, grant, age: TimeDelta::from_millis(reader.varint()?) };
+                Request { verb, desk, grant, age: TimeDelta::from_micros(reader.varint()?) };
             requests.try_push(request).map_err(|_| DropReason::Malformed)?;
         }
-        Ok(Self { number, terms, requests })
+        Ok(Self { number, until, terms, requests })
     }
 }
 
@@ -138,8 +147,7 @@ impl DriveTerms {
     fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let (key, version, distance) =
             (PublicKey(reader.array()?), reader.u32()?, reader.varint()?);
-        let [distance, until] = [distance, reader.varint()?].map(TimeDelta::from_micros);
-        Ok(Self { key, version, distance, until: Time::default() + until })
+        Ok(Self { key, version, distance: TimeDelta::from_micros(distance) })
     }
 }
 
@@ -148,27 +156,25 @@ impl Answer {
         write_varint(self.number, out);
         out.extend(self.run.to_be_bytes());
         let has =
-            [self.driver.is_some(), self.age.is_some(), self.direct.is_some(), self.key.is_some()];
+            [self.driver.is_some(), self.was_late, self.direct.is_some(), self.key.is_some()];
         out.extend([self.listed, self.changes, flags(has)]);
         if let Some((desk, grant)) = self.driver {
             out.extend(desk.to_be_bytes());
             out.extend(grant.to_be_bytes());
         }
-        self.age.into_iter().for_each(|it| write_varint(it.as_micros() / 1_000, out));
+        write_varint(self.age.as_micros(), out);
         out.extend(self.direct.iter().flat_map(|it| it.to_be_bytes()));
         out.extend(self.key.iter().flat_map(|it| it.0));
     }
 
     pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let (number, run, listed) = (reader.varint()?, reader.u64()?, reader.u8()?);
-        let (changes, [has_driver, has_age, is_direct, has_key]) = (reader.u8()?, reader.flags()?);
-        let mut answer = Self { number, run, listed, changes, ..Self::default() };
+        let (changes, [has_driver, was_late, is_direct, has_key]) = (reader.u8()?, reader.flags()?);
+        let mut answer = Self { number, run, listed, changes, was_late, ..Self::default() };
         if has_driver {
             answer.driver = Some((u16::from_be_bytes(reader.array()?), reader.u64()?));
         }
-        if has_age {
-            answer.age = Some(TimeDelta::from_millis(reader.varint()?));
-        }
+        answer.age = TimeDelta::from_micros(reader.varint()?);
         answer.direct = is_direct.then(|| reader.u32()).transpose()?;
         if has_key {
             answer.key = Some(PublicKey(reader.array()?));

@@ -90,11 +90,11 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         StreamFrame::Finishing { number },
         StreamFrame::Question(Box::new(Question {
             number: 300,
+            until: Some(Time::default() + TICK),
             terms: Some(DriveTerms {
                 key: crate::PublicKey([3; 32]),
                 version: 5,
                 distance: TICK,
-                until: Time::default() + TICK,
             }),
             requests: [Verb::Offer, Verb::End]
                 .map(|verb| Request { verb, desk: 12, grant: u64::MAX, age: TICK })
@@ -107,7 +107,8 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             listed: 1,
             driver: Some((12, 7)),
             direct: Some(5),
-            age: Some(TICK),
+            age: TICK,
+            was_late: true,
             changes: 2,
             key: Some(crate::PublicKey([4; 32])),
         })),
