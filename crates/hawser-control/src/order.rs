@@ -37,13 +37,11 @@ pub struct Order {
 #[derive(Clone, Copy, Debug, Default)]
 struct Take {
     given_at: Time,
-    began_at: Time,
 }
 
 impl Take {
-    /// If the time of a release is in doubt, so is that of a take which has come the same way.
-    fn may_follow(self, Given { earliest, latest }: Given) -> bool {
-        earliest < if earliest < latest { self.began_at } else { self.given_at }
+    fn may_follow(self, release: Given) -> bool {
+        release.earliest < self.given_at
     }
 }
 
@@ -74,11 +72,7 @@ pub struct KeptRelease {
 impl Order {
     /// For a console that cannot know what an earlier process was commanded until `now`.
     pub fn unknown_until(now: Time) -> Self {
-        Self {
-            confirmed: Take { given_at: now, began_at: now },
-            released_by: now,
-            ..Self::default()
-        }
+        Self { confirmed: Take { given_at: now }, released_by: now, ..Self::default() }
     }
 
     /// What holds for the next connection, which may reach the crane in another state.
@@ -100,15 +94,14 @@ impl Order {
     }
 
     /// An admitted take starts.
-    pub fn begin_take(&mut self, now: Time, given_at: Time) {
-        self.take = Take { given_at, began_at: now };
+    pub fn begin_take(&mut self, given_at: Time) {
+        self.take = Take { given_at };
         self.questions = MOST_QUESTIONS;
     }
 
     /// The crane has obeyed the last take that has begun.
     pub fn confirm_take(&mut self) {
-        self.confirmed =
-            Take { given_at: self.confirmed.given_at.max(self.take.given_at), ..self.take };
+        self.confirmed = Take { given_at: self.confirmed.given_at.max(self.take.given_at) };
     }
 
     /// No earlier take can begin afterwards, whatever comes of the release.

@@ -129,8 +129,8 @@ def make_faults(
         elif fault == "reload":
             terminal.await_line(partial(rig.reload, node, 0), node, event="reloaded")
         elif fault == "take":
-            crane = dice.choice(terminal.cranes)
-            terminal.ask(dice.choice(HOSTS), "POST", f"/v1/cranes/{crane}/take")
+            crane, host = dice.choice(terminal.cranes), dice.choice(HOSTS)
+            terminal.ask(host, "POST", f"/v1/cranes/{crane}/take", terminal.date(host))
             terminal.is_whole()
         else:
             wires = [wire for pool in dice.sample(sorted(terminal.wires), 2) for wire in terminal.wires[pool]]

@@ -115,7 +115,7 @@ class Port(Terminal):
         self.rig.note("disk_lost", node=node, backup=backup)
 
     def order(self, verb: str, host: str, crane: str, held_for: float | None = None, keeps: bool = False) -> bool:
-        """A command that is held has a date, so it was given by the time that the list came."""
+        """A command that has a date was given by the time that it got that."""
         began, body, given_by = now(), {}, None
         if held_for is not None:
             listed_at, given_by = self.ask(host, "GET", "/v1/cranes?limit=0").get("listed_at"), now()
@@ -123,6 +123,8 @@ class Port(Terminal):
                 return False
             body = dict(listed_at=listed_at - int((given_by - began) * 1e9))
             sleep(held_for)
+        elif verb == "take":
+            body, given_by = self.date(host), now()
         body |= dict(keep_driver=True) if keeps else {}
         error = self.ask(host, "POST", f"/v1/cranes/{crane}/{verb}", body).get("error")
         self.rig.note(verb, began=began, given_by=given_by or now(), host=host, crane=crane, error=error, keeps=keeps)

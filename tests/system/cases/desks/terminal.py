@@ -50,6 +50,8 @@ class Terminal:
             if has_wires
         }
         self.writers: list[Writer] = []
+        # By how much each host's clock is at least ahead.
+        self.leads: dict[str, int] = {}
         self.sockets: dict[int, str] = {}
         Path("inventory.toml").write_text("".join(f"{key} = {toml(it)}\n" for key, it in self.inventory().items()))
         hawser("fleet inventory.toml --out fleet")
@@ -163,7 +165,16 @@ class Terminal:
         self.host_of |= owned
         return len(owned) == len(self.cranes) and connected == len(HOSTS) * len(self.desks)
 
-    def ask(self, host: str, method: str, path: str, body: Table | None = None) -> Note:
+    def date(self, host: str) -> Table:
+        """The `listed_at` of now. A paused host's is taken from its last list, so that the command waits there."""
+        listed_at = self.ask(host, "GET", "/v1/cranes?limit=0", patience=0.05).get("listed_at")
+        if listed_at is not None:
+            self.leads[host] = listed_at - int(now() * 1e9)
+        return dict(listed_at=listed_at or self.leads.get(host, 0) + int(now() * 1e9))
+
+    def ask(
+        self, host: str, method: str, path: str, body: Table | None = None, patience: float = ANSWER_WITHIN
+    ) -> Note:
         """The API's answer, at the host's Unix socket."""
         connection = http.client.HTTPConnection("localhost")
         try:
@@ -172,7 +183,7 @@ class Terminal:
                 names = Path("/proc/net/unix").read_text().split()
                 self.sockets[pid] = [it[1:] for it in names if it.startswith(f"@hawser/{pid}-")][0]
             connection.sock = socket.socket(socket.AF_UNIX)
-            connection.sock.settimeout(ANSWER_WITHIN)
+            connection.sock.settimeout(patience)
             connection.sock.connect("\0" + self.sockets[pid])
             connection.request(method, path, json.dumps(body) if body else None)
             return dict(json.loads(connection.getresponse().read()))
@@ -183,7 +194,7 @@ class Terminal:
 
     def change(self, host: str, desk: str, crane: str | None, mode: str | None, if_free: bool = False) -> bool:
         """Assigns a desk, or with no crane releases it. Returns whether that was confirmed."""
-        began, body = now(), dict(crane=crane, mode=mode, if_free=if_free) if crane else None
+        began, body = now(), dict(crane=crane, mode=mode, if_free=if_free) | self.date(host) if crane else None
         answer = self.ask(host, "PUT" if crane else "DELETE", f"/v1/desks/{desk}", body)
         error, is_heard = answer.get("error"), answer.get("connected")
         self.rig.note("change", began=began, host=host, desk=desk, crane=crane, mode=mode, error=error, heard=is_heard)

@@ -143,16 +143,15 @@ fn a_controller_that_becomes_a_watcher_gets_a_keyframe_from_a_slow_crane() {
     });
     let host = SocketAddr::from_abstract_name(socket_name(&terminal.host)).unwrap();
     let body = r#"{"crane": "crane-0007", "mode": "watch"}"#;
-    let request =
-        format!("PUT /v1/desks/desk-0001 HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
     // The command must come before the host misses the crane, which leaves no time to start a program.
     eventually("it watches", || {
         terminal.assign(1, "control");
         camera.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         while camera.recv(&mut []).is_ok() {}
+        let request = super::raw("PUT /v1/desks/desk-0001", &terminal.port.dated(HOST, body));
         let (mut client, mut answer) = (UnixStream::connect_addr(&host).unwrap(), [0; 12]);
         terminal.crane.signal(Signal::STOP);
-        client.write_all(request.as_bytes()).unwrap();
+        client.write_all(&request).unwrap();
         thread::sleep(Duration::from_millis(1_200));
         terminal.crane.signal(Signal::CONT);
         client.read_exact(&mut answer).unwrap();

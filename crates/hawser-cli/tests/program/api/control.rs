@@ -10,7 +10,7 @@ use hawser_daemon::log::{Action, Command, Event};
 use hawser_testkit::eventually;
 use rustix::process::Signal;
 
-use super::{CRANE, NORTH, Port, RELAY, SOUTH, as_client, pause};
+use super::{CRANE, NORTH, Port, RELAY, SOUTH, as_client, pause, raw};
 use crate::fixture::Service;
 use crate::handover::next_named;
 
@@ -183,15 +183,15 @@ fn the_commands_reach_another_host_and_print_what_they_print_on_this_one() {
     north.wait_for(|it| matches!(it, Event::Command(command) if is_local(command)));
 }
 
-/// Unlike the command, this client does not say when it has asked.
 #[test]
 fn a_take_whose_client_gave_up_on_a_paused_console_does_nothing() {
     let Some(port) = Port::new() else { return };
     let [_crane, north, _south] = port.start();
+    let body = port.dated(NORTH, "");
     let name = pause(&north);
     let mut socket =
         UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
-    socket.write_all(format!("POST {CRANE}/take HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    socket.write_all(&raw(&format!("POST {CRANE}/take"), &body)).unwrap();
     drop(socket);
     north.signal(Signal::CONT);
     assert!(next_command(&north).error.unwrap().contains("too old"));
@@ -202,9 +202,10 @@ fn a_take_whose_client_gave_up_on_a_paused_console_does_nothing() {
 fn a_take_that_has_waited_at_a_paused_console_leaves_a_later_one_alone() {
     let Some(port) = Port::new() else { return };
     let [_crane, north, _south] = port.start();
+    let body = port.dated(NORTH, "");
     let address = SocketAddr::from_abstract_name(pause(&north)).unwrap();
     let mut socket = UnixStream::connect_addr(&address).unwrap();
-    socket.write_all(format!("POST {CRANE}/take HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    socket.write_all(&raw(&format!("POST {CRANE}/take"), &body)).unwrap();
     thread::sleep(Duration::from_millis(400));
     for command in ["take", "release"] {
         assert_eq!(port.outcome("tos", SOUTH, &format!("POST {CRANE}/{command}"), ""), "ok");

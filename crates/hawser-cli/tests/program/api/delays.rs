@@ -84,18 +84,22 @@ fn start_spare(terminal: &Terminal) -> Service {
 }
 
 #[test]
-fn a_reload_does_not_make_an_assignment_that_has_waited_fresh() {
+fn a_reload_does_not_make_a_command_that_has_waited_fresh() {
     let Some(terminal) = Terminal::start() else { return };
+    terminal.port.0.edit("fleet/centres/north/north-1.toml", "['watch']", "['drain']");
+    terminal.host.reload().unwrap();
+    let body = terminal.port.dated(HOST, r#"{"crane": "crane-0007", "mode": "control"}"#);
     pause(&terminal.host);
     let ahead = Vec::from_iter((0..500).map(|_| TcpStream::connect(("127.0.0.1", HOST)).unwrap()));
-    let body = r#"{"crane": "crane-0007", "mode": "control"}"#;
-    let request = send(terminal.port.curl("tos", HOST, DESK), "PUT", body);
-    eventually("it waits", || queued_at(HOST) > ahead.len());
+    let requests = [("tos", DESK, &*body), ("stranger", "/v1/drain", "")]
+        .map(|(client, path, body)| send(terminal.port.curl(client, HOST, path), "PUT", body));
+    eventually("both wait", || queued_at(HOST) > ahead.len() + 1);
     terminal.host.signal(Signal::HUP);
     thread::sleep(TOO_LONG);
     terminal.host.signal(Signal::CONT);
-    let answer = answer_to(request);
-    assert!(answer.contains("too_old"), "{answer}");
+    for answer in requests.map(answer_to) {
+        assert!(answer.contains("too_old"), "{answer}");
+    }
 }
 
 #[test]
@@ -156,7 +160,7 @@ fn a_spares_desk_leaves_it_room_for_a_crane() {
     terminal.port.0.run(&format!("drain --pid {} --wait 20s", terminal.host.pid()));
 }
 
-/// The host's machine stands still, so the client connects only afterwards. Nothing shows that it has tried before.
+/// The host's machine stands still, so the client connects only afterwards. Its date is still good.
 #[test]
 fn an_assignment_that_may_have_waited_for_a_frozen_host_undoes_none_of_another_host() {
     let Some(terminal) = Terminal::start() else { return };
@@ -173,13 +177,15 @@ fn an_assignment_that_may_have_waited_for_a_frozen_host_undoes_none_of_another_h
     let [south, _crane] = ["fleet/centres/south/south-1.toml", other]
         .map(|it| fixture.start(&format!("endpoint {it}")));
     confirm(&terminal, &format!("desk watch desk-0001 crane-0008 --pid {}", south.pid()));
+    let bare = r#"{"crane": "crane-0007", "mode": "control"}"#;
+    let dated = terminal.port.dated(HOST, bare);
     pause(&terminal.host);
-    thread::sleep(TOO_LONG);
+    thread::sleep(Duration::from_millis(400));
     confirm(&terminal, &format!("desk control desk-0001 crane-0008 --pid {}", south.pid()));
-    let thawed = Instant::now();
     terminal.host.signal(Signal::CONT);
-    thread::sleep(Duration::from_millis(500));
-    assert!(terminal.put("tos", 1, "control", false) != "ok" || thawed.elapsed() > TOO_LONG);
+    for body in [&dated, bare] {
+        assert_ne!(terminal.port.ask_as_is("tos", HOST, &format!("PUT {DESK}"), body).0, 200);
+    }
     confirm(&terminal, "desk control desk-0001 crane-0007");
 }
 
@@ -287,12 +293,13 @@ fn a_release_with_no_date_that_has_waited_leaves_a_later_take_alone() {
 
 /// The take is held up as if its first SYN had been lost, so it lies behind the release in the host's queue.
 #[test]
-fn a_take_with_no_date_that_has_waited_undoes_no_later_release() {
+fn a_take_that_has_waited_undoes_no_later_release() {
     let Some(terminal) = terminal_with_crane() else { return };
     let detour = Detour(TcpListener::bind(("127.0.0.1", Detour::PORT)).unwrap());
     thread::sleep(Duration::from_millis(400));
+    let body = terminal.port.dated(HOST, "");
     pause(&terminal.host);
-    let take = post(&terminal, Detour::PORT, "take", "");
+    let take = post(&terminal, Detour::PORT, "take", &body);
     eventually("the take is held up", || queued_at(Detour::PORT) == 1);
     thread::sleep(Duration::from_millis(200));
     let release = post(&terminal, HOST, "release", "");

@@ -405,11 +405,11 @@ fn a_new_command_stream_ends_control_at_a_host_and_joins_it_at_a_desk() {
 #[test]
 fn an_assignment_that_has_waited_at_a_paused_host_does_nothing_whichever_way_it_came() {
     let Some(terminal) = Terminal::start() else { return };
+    let body = &terminal.port.dated(HOST, r#"{"crane": "crane-0007", "mode": "control"}"#);
     let (name, path) = (pause(&terminal.host), "/v1/desks/desk-0001");
     let mut local = Command::new("curl");
     local.args(["-s", "--noproxy", "*", "--abstract-unix-socket", &name]);
     local.arg(format!("http://localhost{path}"));
-    let body = r#"{"crane": "crane-0007", "mode": "control"}"#;
     let requests = [local, terminal.port.curl("tos", HOST, path)]
         .map(|mut it| it.args(["-X", "PUT", "-d", body]).stdout(Stdio::piped()).spawn().unwrap());
     let mut command = terminal.port.0.command("desk watch desk-0003 crane-0007").spawn().unwrap();

@@ -13,6 +13,7 @@ mod forwarding;
 mod listen;
 mod openapi;
 mod players;
+mod preconditions;
 mod refusals;
 mod rights;
 
@@ -86,9 +87,30 @@ impl Port {
         curl
     }
 
-    /// The status and the body, both of which must be as `openapi.json` says.
+    /// This body with the `listed_at` of now, unless it has one or is no object.
+    fn dated(&self, port: u16, body: &str) -> String {
+        match serde_json::from_str(if body.is_empty() { "{}" } else { body }) {
+            Ok(Value::Object(mut keys)) if !keys.contains_key("listed_at") => {
+                let mut list = self.ask_as_is("tos", port, "GET /v1/cranes?limit=0", "").1;
+                keys.insert("listed_at".into(), list["listed_at"].take());
+                Value::from(keys).to_string()
+            }
+            _ => body.into(),
+        }
+    }
+
+    /// A take or an assignment is [dated](Self::dated) first.
     #[track_caller]
     fn ask(&self, client: &str, port: u16, request: &str, body: &str) -> (u16, Value) {
+        match request.ends_with("/take") || request.starts_with("PUT /v1/desks/") {
+            true => self.ask_as_is(client, port, request, &self.dated(port, body)),
+            false => self.ask_as_is(client, port, request, body),
+        }
+    }
+
+    /// The status and the body, both of which must be as `openapi.json` says.
+    #[track_caller]
+    fn ask_as_is(&self, client: &str, port: u16, request: &str, body: &str) -> (u16, Value) {
         let (method, path) = request.split_once(' ').unwrap();
         let mut curl = self.curl(client, port, path);
         curl.args(["-X", method, "-w", "\n%{http_code} %{content_type}"]);
@@ -129,6 +151,11 @@ impl Iterator for Events {
         let data = self.lines.find_map(|it| Some(it.ok()?.strip_prefix("data: ")?.to_owned()))?;
         Some(data.parse::<Line>().unwrap().event)
     }
+}
+
+/// A request as it is written to a socket.
+fn raw(request: &str, body: &str) -> Vec<u8> {
+    format!("{request} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len()).into()
 }
 
 /// The options with which a command reaches this port as this client.

@@ -65,7 +65,8 @@ pub fn check(method: &str, path: &str, body: &str, status: u16, kind: &str, answ
     if !body.is_empty() && !path.contains('?') {
         let schema = &operation["requestBody"]["content"]["application/json"]["schema"];
         let is_valid = serde_json::from_str(body).is_ok_and(|it| fits(schema, &it));
-        assert_eq!(is_valid, ![400, 413].contains(&status), "{body}: {answer}");
+        let lacks_date = status == 428 && !body.contains("listed_at");
+        assert_eq!(is_valid, ![400, 413].contains(&status) && !lacks_date, "{body}: {answer}");
     }
 }
 
@@ -92,18 +93,19 @@ fn the_file_has_just_the_servers_paths_methods_and_keys() {
             let schema = resolved(
                 &operations[method]["requestBody"]["content"]["application/json"]["schema"],
             );
+            if path.ends_with("/release") {
+                assert_eq!(port.outcome("tos", NORTH, "POST /v1/cranes/crane-17/take", ""), "ok");
+            }
+            let listed_at = port.ask("tos", NORTH, "GET /v1/cranes", "").1["listed_at"].take();
             let example = |key: &str| match schema["properties"][key]["type"].as_str().unwrap() {
                 "array" => Value::from(["crane-17"]),
                 "boolean" => false.into(),
-                "integer" => i64::MAX.into(),
+                "integer" => listed_at.clone(),
                 _ => "badge-4411".into(),
             };
             let body = Value::from_iter(keys(&schema["properties"]).map(|it| (it, example(it))));
             let body = if schema.is_null() { String::new() } else { body.to_string() };
             let service = if ["/v1/drain", "/ready"].contains(&&*path) { RELAY } else { NORTH };
-            if path.ends_with("/release") {
-                assert_eq!(port.outcome("tos", NORTH, "POST /v1/cranes/crane-17/take", ""), "ok");
-            }
             let request = format!("{} {path}", method.to_uppercase());
             let (status, answer) = port.ask("tos", service, &request, &body);
             assert_eq!(status, 200, "{request}: {answer}");

@@ -43,7 +43,8 @@ fn a_bad_request_is_refused_with_its_cause_and_changes_nothing() {
         ("GET /metrics?peers=many", "", "peers"),
         ("GET /v1/events?event=controler", "", "`controller`"),
     ] {
-        let (status, answer) = port.ask("tos", NORTH, request, body);
+        let ask = if body.is_empty() { Port::ask_as_is } else { Port::ask };
+        let (status, answer) = ask(&port, "tos", NORTH, request, body);
         assert!(
             status / 100 == 4 && answer["message"].as_str().unwrap().contains(cause),
             "{answer}"

@@ -7,7 +7,7 @@ use hawser::config::text::check_name;
 use hawser_proto::Time;
 use serde::{Deserialize, Serialize};
 
-use super::caller::Commander;
+use super::caller::{Commander, precondition};
 use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
@@ -71,11 +71,11 @@ pub(super) async fn assign(
         (Mode::Control, true) => Action::AssignIfFree,
         (Mode::Control, false) => Action::Assign,
     };
-    let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
-    let times = (arrival.of_grant(listed_at), arrival.start_by(listed_at));
-    let by = by.acting_for(operator.clone())?;
+    let (arrival, by) = (by.caller.arrival, by.acting_for(operator.clone())?);
     let (may_displace, may_end_drive) = (by.may_change_desk(), by.may_end_drive(Some(&crane)));
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
+        let listed_at = precondition(listed_at)?;
+        let times = (arrival.of_dated(listed_at).into(), arrival.start_by(Some(listed_at)));
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         (desk.waiting, desk.unconfirmed) = (false, false);
@@ -102,12 +102,12 @@ pub(super) async fn release(
 ) -> Result<Response, Problem> {
     let Unassign { listed_at, operator } = parse(&body)?;
     let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
-    let date = arrival.connected_after.map(|_| arrival.of_desk_release(listed_at));
+    let given = arrival.connected_after.map(|_| arrival.of_release(listed_at).into());
     let by = by.acting_for(operator)?;
     let may_end_drive = by.may_end_drive(None);
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.waiting, desk.mode, desk.operator, desk.direct) = Default::default();
-        desk.connected = board.release(&desk.name, date.ok_or(Refusal::TooOld)?, may_end_drive)?;
+        desk.connected = board.release(&desk.name, given.ok_or(Refusal::TooOld)?, may_end_drive)?;
         desk.unconfirmed = false;
         Ok(())
     })
@@ -120,7 +120,7 @@ async fn command(
     by: Commander,
     name: String,
     (action, crane): (Action, Option<String>),
-    act: impl FnOnce(&Switchboard, &mut DeskState) -> Result<(), Refusal> + Send + 'static,
+    act: impl FnOnce(&Switchboard, &mut DeskState) -> Result<(), Problem> + Send + 'static,
 ) -> Result<Response, Problem> {
     aside(move || {
         check(&name)?;
@@ -129,7 +129,7 @@ async fn command(
         let (board, mut desk) =
             found.inspect_err(|it| by.log(&api, action, crane.as_deref(), Some(it)))?;
         by.check(&api, action, &[crane.as_deref()])?;
-        let outcome = act(board, &mut desk).map_err(Problem::from);
+        let outcome = act(board, &mut desk);
         by.log(&api, action, crane.as_deref(), outcome.as_ref().err());
         outcome.map(|()| json(&desk))
     })

@@ -23,6 +23,7 @@ pub enum Code {
     MethodNotAllowed,
     Timeout,
     TooLarge,
+    PreconditionRequired,
     NotFree,
     NotWaiting,
     NotHeard,
@@ -67,6 +68,7 @@ impl Code {
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Timeout => StatusCode::REQUEST_TIMEOUT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::PreconditionRequired => StatusCode::PRECONDITION_REQUIRED,
             Self::NotFree
             | Self::NotWaiting
             | Self::NotHeard
