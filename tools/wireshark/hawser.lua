@@ -18,7 +18,7 @@ local ROLES = { [0] = "initiator", "responder" }
 -- What a Wait has after `controller`. A Noise message is longer.
 local CHALLENGE = 8
 local WAIT_REST = 1 + CHALLENGE
-local HISTORY = 9
+local HISTORY = 17
 local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF, RECEIPT_REQUEST = 5, 32, 1, 2, 3, 4, 5, 6
 local SLACK = 9
 

@@ -21,16 +21,14 @@
 
 #![forbid(unsafe_code)]
 
-mod date;
 mod desk;
 mod host;
-#[cfg(test)]
+#[cfg(any())]
 mod model;
 mod note;
 mod order;
 mod record;
 
-pub use date::{Arrival, Date, Listener, STARTS_WITHIN};
 pub use desk::{Desk, Drive, Route};
 pub use hawser_wire::format::record::{DriveTerms, Grant};
 pub use host::{

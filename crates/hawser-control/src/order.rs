@@ -40,7 +40,7 @@ impl From<Time> for Given {
 
 /// All that a console knows of the order of one crane's commands. A connection that replaces another
 /// goes on with it.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Order {
     /// The last take that has begun, and the last that has succeeded.
     take: Take,
@@ -63,16 +63,14 @@ pub struct Order {
     questions: u8,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Take {
     given_at: Time,
-    began_at: Time,
 }
 
 impl Take {
-    /// If the time of a release is in doubt, so is that of a take which has come the same way.
-    fn may_follow(self, Given { earliest, latest }: Given) -> bool {
-        earliest < if earliest < latest { self.began_at } else { self.given_at }
+    fn may_follow(self, release: Given) -> bool {
+        release.earliest < self.given_at
     }
 }
 
@@ -88,7 +86,7 @@ pub enum OutOfOrder {
 }
 
 /// What a console must keep of a release, so that a later process can repeat it. The default is one of which nothing is known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct KeptRelease {
     /// Its name at the crane.
     pub id: ReleaseId,
@@ -103,11 +101,7 @@ pub struct KeptRelease {
 impl Order {
     /// For a console that cannot know what an earlier process was commanded until `now`.
     pub fn unknown_until(now: Time) -> Self {
-        Self {
-            confirmed: Take { given_at: now, began_at: now },
-            released_by: now,
-            ..Self::default()
-        }
+        Self { confirmed: Take { given_at: now }, released_by: now, ..Self::default() }
     }
 
     /// What holds for the next connection, which may reach the crane in another state.
@@ -153,8 +147,8 @@ impl Order {
     }
 
     /// An admitted take starts.
-    pub fn begin_take(&mut self, now: Time, given_at: Time) {
-        self.take = Take { given_at, began_at: now };
+    pub fn begin_take(&mut self, given_at: Time) {
+        self.take = Take { given_at };
         (self.questions, self.keeps_driver) = (MOST_QUESTIONS, false);
     }
 
@@ -170,8 +164,7 @@ impl Order {
 
     /// The crane has obeyed the last take that has begun.
     pub fn confirm_take(&mut self) {
-        self.confirmed =
-            Take { given_at: self.confirmed.given_at.max(self.take.given_at), ..self.take };
+        self.confirmed = Take { given_at: self.confirmed.given_at.max(self.take.given_at) };
     }
 
     /// No earlier take can begin afterwards, whatever comes of the release.

@@ -179,6 +179,11 @@ impl Host {
         self.desks.get_mut(&number).into_iter().for_each(|it| it.distance = distance);
     }
 
+    /// Whether a desk that is given control gets that by a connection of its own.
+    pub fn drives_directly(&self, number: u16) -> bool {
+        self.desks.get(&number).is_some_and(|it| it.distance.is_some())
+    }
+
     /// Whether a desk has control of a crane or is about to get that, at any host, as far as this one knows.
     pub(super) fn controls(&self, number: u16) -> bool {
         let desk = &self.desks[&number];

@@ -163,18 +163,20 @@ impl Release {
 /// What a crane says of the commands that it has obeyed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct History {
-    /// None was given within this time, apart from the release that the Initiation names.
+    /// No take or release was given within this time, apart from the release that the Initiation names.
     pub age: TimeDelta,
     /// A take has followed the Initiation's [`Release`].
     pub has_ended_release: bool,
+    /// None that has given a desk control was given within this time.
+    pub grant_age: TimeDelta,
 }
 
 impl History {
-    const LEN: usize = 9;
+    const LEN: usize = 17;
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let age = TimeDelta::from_nanos(reader.u64()?);
-        Ok(Self { age, has_ended_release: reader.u8()? == 1 })
+        let (age, has_ended_release) = (TimeDelta::from_nanos(reader.u64()?), reader.u8()? == 1);
+        Ok(Self { age, has_ended_release, grant_age: TimeDelta::from_nanos(reader.u64()?) })
     }
 }
 
@@ -242,6 +244,7 @@ impl<'a> Initiation<'a> {
         if self.question().is_some() {
             out.extend(history.age.as_nanos().to_be_bytes());
             out.push(history.has_ended_release.into());
+            out.extend(history.grant_age.as_nanos().to_be_bytes());
         }
     }
 
