@@ -5,7 +5,7 @@ use hawser_wire::format::control::StreamFrame;
 use hawser_wire::format::record::{Answer, Question};
 use hawser_wire::{Console, PublicKey, TICK, Time};
 
-use super::Connection;
+use super::{Connection, Handshake};
 use crate::clock::ClockBound;
 
 /// An answer goes with the control packets of so many ticks. If all are lost, the question is repeated.
@@ -24,8 +24,6 @@ pub(super) struct RecordState {
     pub start: Option<SessionStart>,
     /// At a host: the last question of the session.
     asking: Option<Box<Asking>>,
-    /// Its last take leaves the crane its driver.
-    pub keeps_driver: bool,
 }
 
 struct Asking {
@@ -39,22 +37,22 @@ impl RecordState {
         self.asking.as_ref().is_some_and(|it| it.answer.is_none())
     }
 
-    pub fn end_session(&mut self) {
+    pub fn end_session(&mut self, now: Time) {
         self.asking = None;
-        self.begin_session(SessionStart::Continued);
+        self.begin_session(now, SessionStart::Continued);
     }
 
-    pub fn begin_session(&mut self, start: SessionStart) {
-        self.record.iter_mut().for_each(|it| it.begin_session(start));
+    pub fn begin_session(&mut self, now: Time, start: SessionStart) {
+        self.record.iter_mut().for_each(|it| it.begin_session(now, start));
     }
 
     /// The first packet of a take says whether the driver stays, so a direct drive either ends at once or loses nothing.
-    pub fn settle_start(&mut self, keeps_driver: bool) {
+    pub fn settle_start(&mut self, now: Time, keeps_driver: bool) {
         match self.start.take() {
             Some(SessionStart::Taken) if keeps_driver => {
-                self.begin_session(SessionStart::Continued)
+                self.begin_session(now, SessionStart::Continued)
             }
-            start => start.into_iter().for_each(|it| self.begin_session(it)),
+            start => start.into_iter().for_each(|it| self.begin_session(now, it)),
         }
     }
 
@@ -90,9 +88,9 @@ impl RecordState {
         clock: &ClockBound,
     ) -> bool {
         let Some(record) = &mut self.record else { return false };
-        if let Some(terms) = &mut question.terms {
+        if let Some(until) = &mut question.until {
             let Some(earliest) = clock.earliest(now, written, NOTE_DEADLINE) else { return false };
-            terms.until = earliest + (terms.until - written);
+            *until = earliest + (*until - written);
         }
         self.answers_until = now + TICK * ANSWER_TICKS;
         record.handle_question(now, console, &question)
@@ -119,8 +117,8 @@ impl RecordState {
 impl Connection {
     /// Makes this end a crane. It then delivers an epoch with an [origin](crate::Epoch::origin) only if its host has made that
     /// desk its driver. `run` must be random.
-    pub fn keep_record(&mut self, run: u64) {
-        self.desks.record = Some(Record::new(run).into());
+    pub fn keep_record(&mut self, now: Time, run: u64) {
+        self.desks.record = Some(Record::new(run, now).into());
     }
 
     /// At a crane: who drives it, and who may connect to do so.
@@ -174,6 +172,9 @@ impl Connection {
     /// At a host: repeats this question until it is [answered](Self::poll_answer), or the session ends. With no session it
     /// waits for the next.
     pub fn ask(&mut self, now: Time, question: Question) {
+        if let Handshake::Initiator(initiator) = &mut self.handshake {
+            initiator.order.note_question(now, &question);
+        }
         self.desks.asking = Some(Asking { question, answer: None, is_news: false }.into());
         if self.session.is_some() {
             self.tell_soon(now);
