@@ -23,7 +23,7 @@
 
 mod desk;
 mod host;
-#[cfg(any())]
+#[cfg(test)]
 mod model;
 mod note;
 mod order;

@@ -2,21 +2,36 @@
 //!
 //! - A command that is *done* has acted once, before its answer. What it has ended delivers nothing after that answer.
 //! - One that is *refused* never acts.
-//! - One that is *unknown* acts once or never.
+//! - One that is *unknown* acts once or never. No two machines can change together, so it may also do only a [`Part`].
 //! - None acts after a rival that was given later and is done.
 //!
 //! It keeps every [`Reading`] of the story so far that obeys these rules. The story is wrong once none is left.
 
 use super::port::{Command, Drives, MOST_CRANES, MOST_DESKS, Port, drive, of_crane, of_desk};
+use crate::{Given, Mode};
 
 /// So many commands can be under way, or unknown and still able to act.
-const MOST_OPEN: usize = 6;
+const MOST_OPEN: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
     Done,
     Refused,
     Unknown,
+    /// The same, but the assignment gives no control after this answer.
+    Failed,
+}
+
+/// A command that is not done may end what it would have ended, and begin nothing. A repeat ends nothing.
+#[derive(Clone, Copy, Debug)]
+enum Part {
+    /// The crane's driver has a gap, and goes on.
+    Pause,
+    /// It becomes a watcher.
+    Displace,
+    /// The desk leaves what it had, and at most watches its new crane.
+    Leave,
+    Both,
 }
 
 /// What the manual lets a fault change.
@@ -28,9 +43,9 @@ pub enum Event {
     EndsDrive(u16),
     /// The desk has no crane.
     Clears(u16),
-    /// The desk may lose its crane, until it is next assigned.
-    MayClear(u16),
-    /// The same for all desks of this crane.
+    /// The desk may lose what this host has given it, unless that is a direct drive.
+    Reconnects { host: usize, desk: u16, is_direct: bool },
+    /// Each desk of this crane may lose it, until that is next assigned.
     MayLeave(u16),
 }
 
@@ -56,8 +71,8 @@ pub struct Judge {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Open {
     command: Command,
-    /// It rises with the time at which commands are given. A retry has that of the first try.
-    rank: u32,
+    /// Its date, and the true time. A retry has those of the first try.
+    given: Given,
     is_answered: bool,
     /// A later rival is done.
     is_barred: bool,
@@ -67,9 +82,12 @@ struct Open {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Reading {
     port: Port,
-    /// A bit for each open command: it has acted; an earlier rival has acted after that.
+    /// A bit for each open command: it has acted, in whole or in part; in whole; an earlier rival has acted after that;
+    /// the drive that it has begun goes on.
+    begun: u8,
     acted: u8,
     undone: u8,
+    drives: u8,
     /// The drives that each has ruled out.
     rules_out: [Drives; MOST_OPEN],
     /// Ended drives that may go on, since the news of that can be on its way. And those that may only deliver what they have written.
@@ -101,9 +119,9 @@ impl Judge {
     }
 
     /// Returns the command's place, which names it until its answer.
-    pub fn give(&mut self, command: Command, rank: u32) -> usize {
+    pub fn give(&mut self, command: Command, given: Given) -> usize {
         let place = self.open.iter().position(Option::is_none).expect("it has room");
-        self.open[place] = Some(Open { command, rank, is_answered: false, is_barred: false });
+        self.open[place] = Some(Open { command, given, is_answered: false, is_barred: false });
         self.widen();
         place
     }
@@ -112,7 +130,7 @@ impl Judge {
         let (own, bit) = (self.open[place].expect("it was given"), 1 << place);
         match outcome {
             Outcome::Refused => {
-                self.keep("a refused command has acted", |it| it.acted & bit == 0);
+                self.keep("a refused command has acted", |it| it.begun & bit == 0);
                 self.open[place] = None;
             }
             Outcome::Done => {
@@ -127,6 +145,10 @@ impl Judge {
                 );
                 self.keep(is_undone, |it| it.undone & bit == 0);
                 self.confirm(place, own);
+            }
+            Outcome::Failed => {
+                self.keep("an assignment has failed, and gives control", |it| it.drives & bit == 0);
+                self.open[place] = None;
             }
             Outcome::Unknown => self.open[place] = Some(Open { is_answered: true, ..own }),
         }
@@ -150,12 +172,12 @@ impl Judge {
         }
         self.open[place] = None;
         for other in self.open.iter_mut().flatten() {
-            other.is_barred |= other.rank < own.rank && other.command.rivals(own.command);
+            other.is_barred |= other.yields_to(own);
         }
     }
 
     pub fn note(&mut self, event: Event) {
-        self.readings.iter_mut().for_each(|it| it.suffer(event));
+        self.readings.iter_mut().for_each(|it| it.suffer(event, &self.open));
         self.widen();
     }
 
@@ -208,8 +230,20 @@ impl Judge {
         self.readings.dedup();
         let mut left = self.readings.clone();
         while let Some(reading) = left.pop() {
-            let acts = (0..MOST_OPEN).filter_map(|place| reading.act(place, &self.open));
-            for next in acts.chain((0..MOST_DESKS as u16).filter_map(|it| reading.clear(it))) {
+            let open = (0..MOST_OPEN).filter(|&it| self.open[it].is_some());
+            let parts = [
+                None,
+                Some(Part::Pause),
+                Some(Part::Displace),
+                Some(Part::Leave),
+                Some(Part::Both),
+            ];
+            let acts = open
+                .flat_map(|place| parts.map(|part| reading.act(place, part, &self.open)))
+                .flatten();
+            for next in
+                acts.chain((0..MOST_DESKS as u16).filter_map(|it| reading.clear(it, &self.open)))
+            {
                 if let Err(at) = self.readings.binary_search(&next) {
                     self.readings.insert(at, next);
                     left.push(next);
@@ -219,61 +253,120 @@ impl Judge {
     }
 }
 
+impl Open {
+    /// A stop need not yield to a command whose own date is before it.
+    fn yields_to(self, other: Self) -> bool {
+        let Given { earliest, latest } = other.given;
+        self.command.rivals(other.command)
+            && self.given.latest < if self.command.is_stop() { earliest } else { latest }
+    }
+}
+
 impl Reading {
     fn of(port: Port) -> Self {
         Self { port, ..Self::default() }
     }
 
-    fn act(mut self, place: usize, open: &[Option<Open>]) -> Option<Self> {
-        let own = open[place].filter(|it| !it.is_barred && self.acted >> place & 1 == 0)?;
-        let before = self.port.drives();
-        self.rules_out[place] = self.port.obey(own.command)?;
+    fn act(mut self, place: usize, part: Option<Part>, open: &[Option<Open>]) -> Option<Self> {
+        let (own, bit, before) = (open[place]?, 1 << place, self);
+        // A console stops its crane's driver before the crane hears of the release.
+        let may_go_on = part.is_none() && matches!(own.command, Command::Free { .. });
+        if self.acted & bit != 0 || (self.begun & bit != 0 && !may_go_on) {
+            return None;
+        }
+        match part {
+            Some(part) => self.act_in_part(own.command, part)?,
+            None => {
+                self.rules_out[place] = self.port.obey(own.command)?;
+                self.may_clear &= !own.command.desk().map_or(0, |it| 1 << it);
+                self.acted |= bit;
+            }
+        }
+        let changes = (self.port, self.unseen) != (before.port, before.unseen)
+            || self.may_clear & !before.may_clear != 0;
+        if (changes && own.is_barred) || (!changes && part.is_some()) {
+            return None;
+        }
         for (index, other) in open.iter().enumerate() {
-            if other.is_some_and(|it| own.rank < it.rank && own.command.rivals(it.command)) {
+            if changes && other.is_some_and(|it| own.yields_to(it)) {
                 self.undone |= self.acted & 1 << index;
             }
         }
-        self.acted |= 1 << place;
-        self.may_clear &= !own.command.desk().map_or(0, |it| 1 << it);
-        self.follow(before);
+        self.begun |= bit;
+        self.drives |= if self.port.drives() & !before.port.drives() != 0 { bit } else { 0 };
+        self.follow(before.port.drives(), open);
         Some(self)
     }
 
-    fn clear(mut self, desk: u16) -> Option<Self> {
+    fn act_in_part(&mut self, command: Command, part: Part) -> Option<()> {
+        let mut whole = self.port;
+        whole.obey(command).filter(|_| whole != self.port)?;
+        match (command, part) {
+            (Command::Assign { crane, mode: Mode::Control, .. }, Part::Pause) => {
+                self.unseen |= self.port.drives() & of_crane(crane)
+            }
+            (
+                Command::Assign { crane, mode: Mode::Control, .. } | Command::Free { crane, .. },
+                Part::Displace,
+            ) => self.port.end_drive(crane),
+            (Command::Assign { desk, crane, .. }, Part::Leave | Part::Both) => {
+                self.port = if matches!(part, Part::Both) { whole } else { self.port };
+                self.port.desks[usize::from(desk)] = Some((crane as u8, false));
+                self.may_clear |= 1 << desk;
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn clear(mut self, desk: u16, open: &[Option<Open>]) -> Option<Self> {
         let before = self.port.drives();
         (self.may_clear >> desk & 1 == 1).then(|| {
             (self.port.desks[usize::from(desk)], self.may_clear) =
                 (None, self.may_clear & !(1 << desk));
-            self.follow(before);
+            self.follow(before, open);
             self
         })
     }
 
     /// The port has changed from these drives.
-    fn follow(&mut self, before: Drives) {
+    fn follow(&mut self, before: Drives, open: &[Option<Open>]) {
         let drives = self.port.drives();
+        for (place, own) in open.iter().enumerate() {
+            if let Some(Open { command: Command::Assign { desk, crane, .. }, .. }) = *own {
+                self.drives &= !(u8::from(drives & drive(desk, crane) == 0) << place);
+            }
+        }
         self.lingers = (self.lingers | before) & !drives;
         self.trails = (self.trails | before) & !drives;
         self.unseen = (self.unseen | !before) & drives;
         self.rules_out.iter_mut().for_each(|it| *it &= !drives);
     }
 
-    fn suffer(&mut self, event: Event) {
+    fn suffer(&mut self, event: Event, open: &[Option<Open>]) {
         let before = self.port.drives();
         match event {
             Event::Moves { crane, host } => self.port.hosts[usize::from(crane)] = Some(host as u8),
             Event::EndsDrive(crane) => {
                 self.port.end_drive(crane);
-                self.follow(before);
+                self.follow(before, open);
                 self.lingers &= !of_crane(crane);
                 self.trails &= !of_crane(crane);
             }
             Event::Clears(desk) => {
                 self.port.desks[usize::from(desk)] = None;
-                self.follow(before);
+                self.follow(before, open);
                 self.lingers &= !of_desk(desk);
             }
-            Event::MayClear(desk) => self.may_clear |= 1 << desk,
+            Event::Reconnects { host, desk, is_direct } => {
+                let needs_it = |(crane, drives): (u8, bool)| {
+                    !(drives && is_direct)
+                        && self.port.hosts[usize::from(crane)]
+                            .is_none_or(|it| usize::from(it) == host)
+                };
+                self.may_clear |=
+                    u8::from(self.port.desks[usize::from(desk)].is_some_and(needs_it)) << desk;
+            }
             Event::MayLeave(crane) => {
                 for (desk, own) in self.port.desks.iter().enumerate() {
                     self.may_clear |=
@@ -296,8 +389,9 @@ impl Reading {
     }
 
     fn forget(&mut self, place: usize) {
-        self.acted &= !(1 << place);
-        self.undone &= !(1 << place);
+        for bits in [&mut self.begun, &mut self.acted, &mut self.undone, &mut self.drives] {
+            *bits &= !(1 << place);
+        }
         self.rules_out[place] = 0;
     }
 }

@@ -26,12 +26,11 @@ pub enum Command {
         desk: u16,
         crane: u16,
         mode: Mode,
-        if_free: bool,
-        may_end_drive: bool,
+        right: Right,
     },
     Release {
         desk: u16,
-        may_end_drive: bool,
+        right: Right,
     },
     Take {
         crane: u16,
@@ -45,6 +44,17 @@ pub enum Command {
     },
 }
 
+/// What a client may end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Right {
+    Any,
+    /// No other desk's drive, by its own wish or by its list of desks.
+    IfFree,
+    OwnDesk,
+    /// No drive at all.
+    Watchers,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Port {
     /// Each desk's crane, and whether it drives that.
@@ -54,6 +64,14 @@ pub struct Port {
 }
 
 impl Command {
+    pub fn control(desk: u16, crane: u16) -> Self {
+        Self::Assign { desk, crane, mode: Mode::Control, right: Right::Any }
+    }
+
+    pub fn is_stop(self) -> bool {
+        matches!(self, Self::Release { .. } | Self::Free { .. })
+    }
+
     pub fn desk(self) -> Option<u16> {
         match self {
             Self::Assign { desk, .. } | Self::Release { desk, .. } => Some(desk),
@@ -105,8 +123,8 @@ impl Port {
     pub fn obey(&mut self, command: Command) -> Option<Drives> {
         let drives = self.drives();
         match command {
-            Command::Assign { desk, may_end_drive: false, .. }
-            | Command::Release { desk, may_end_drive: false }
+            Command::Assign { desk, right: Right::Watchers, .. }
+            | Command::Release { desk, right: Right::Watchers }
                 if drives & of_desk(desk) != 0 =>
             {
                 None
@@ -115,8 +133,8 @@ impl Port {
                 self.desks[usize::from(desk)] = Some((crane as u8, false));
                 Some(of_desk(desk))
             }
-            Command::Assign { desk, crane, if_free, .. } => {
-                if if_free && drives & of_crane(crane) & !of_desk(desk) != 0 {
+            Command::Assign { desk, crane, right, .. } => {
+                if right != Right::Any && drives & of_crane(crane) & !of_desk(desk) != 0 {
                     return None;
                 }
                 self.end_drive(crane);

@@ -4,20 +4,21 @@ use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
 use hawser_wire::format::record::{Answer, Question};
-use hawser_wire::{Console, PublicKey, Time, TimeDelta};
+use hawser_wire::{PublicKey, Time, TimeDelta};
 
-use super::judge::{Event, Judge, Outcome, Sight};
-use super::port::{self, Command, Drives, Port};
-use crate::SessionStart::{self, Afresh, Continued, Taken};
+use super::clients::{Clients, Way};
+use super::faults::Fault;
+use super::judge::{Judge, Outcome};
+use super::port::Command;
+use super::sight::Written;
+use super::takes::Console;
 use crate::{
-    Assign, COMMAND_WITHIN, Cause, Claim, Desk, Direct, Drive, Effect, Given, Grant, Host, Mode,
-    NOBODY, NOTE_DEADLINE, Offer, Record, Refusal, Release,
+    Cause, Claim, Desk, Drive, Effect, Failure, Host, NOBODY, NOTE_DEADLINE, Offer, Record,
+    SessionStart,
 };
 
-const HOSTS: usize = 2;
-const KEY: PublicKey = PublicKey([0; 32]);
-/// Each command is given this long after the last.
-const BETWEEN_COMMANDS: TimeDelta = TimeDelta::from_millis(150);
+pub const HOSTS: usize = 2;
+pub const KEY: PublicKey = PublicKey([0; 32]);
 /// That of the desks' commands.
 pub const DEADLINE: TimeDelta = TimeDelta::from_millis(400);
 
@@ -25,75 +26,69 @@ pub const DEADLINE: TimeDelta = TimeDelta::from_millis(400);
 pub struct World {
     pub now: Time,
     pub cranes: Vec<Crane>,
-    hosts: [HostEnd; HOSTS],
+    pub hosts: [HostEnd; HOSTS],
     pub desks: Vec<Desk<usize>>,
     /// Bit `n` says whether desk `n` drives directly.
-    direct: u8,
-    /// It names each new run and session.
-    names: u64,
+    pub direct: u8,
+    /// It names each new run, session and challenge.
+    pub names: u64,
     last_wire: usize,
+    pub clients: Clients,
+    pub written: Vec<Written>,
+    /// No fault, and no command for a crane, has come since it was last at rest.
+    pub is_calm: bool,
     pub judge: Judge,
-    requests: Vec<Request>,
-    /// Their answers, until the judge has looked.
-    answers: Vec<(usize, Outcome)>,
-    /// Each desk's commands on their way: the crane, the grant, and their last deadline.
-    written: Vec<(u16, u16, Grant, Time)>,
-    /// No fault and no take has come since it was last at rest.
-    is_calm: bool,
-    /// Of confirmed commands and of desks that have followed, and the last outcome.
     pub counts: Counts,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
-struct Request {
-    place: usize,
-    host: usize,
-    command: Command,
-    given_at: Time,
-    has_arrived: bool,
 }
 
 /// It is no part of the state.
 #[derive(Clone, Debug, Default)]
-pub struct Counts(pub (u64, u64), pub Option<Result<(), Refusal>>);
+pub struct Counts {
+    pub answers: Vec<(Command, Outcome)>,
+    pub follows: u64,
+    /// That of the last command for a desk, once it has one.
+    pub last: Option<Result<(), Failure>>,
+}
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Crane {
     pub record: Record,
-    /// Its host, and the name of their session.
-    session: (usize, u64),
+    pub host: Option<usize>,
+    pub session: u64,
+    /// The name of its state, and the time of the take or the release that has led to that.
+    pub obeyed: (u64, Time),
     /// The origin of its epochs, and the host's count of that renewal.
-    epochs: (u16, u64),
-    is_released: bool,
-    /// When its last take or release was given.
-    obeyed: Time,
+    pub epochs: (u16, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
-struct HostEnd {
-    rules: Host,
-    cranes: Vec<ToCrane>,
-    desks: Vec<ToDesk>,
+pub struct HostEnd {
+    pub rules: Host,
+    pub cranes: Vec<ToCrane>,
+    pub desks: Vec<ToDesk>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
-struct ToCrane {
+pub struct ToCrane {
+    /// It is not in the host's file.
+    pub is_removed: bool,
+    pub console: Console,
     /// The one that the host believes in.
-    session: Option<u64>,
+    pub session: Option<u64>,
     question: Option<Question>,
-    epochs: (u16, u64),
-    obeys: Option<u16>,
+    pub epochs: (u16, u64),
+    pub obeys: Option<u16>,
     /// With the crane's epochs.
     reply: Option<(Option<Answer>, (u16, u64))>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
-struct ToDesk {
+pub struct ToDesk {
     /// One end has restarted, and the other does not know yet.
-    is_broken: bool,
+    pub is_broken: bool,
     /// Whether the host, and the desk, have been told that the link is down.
-    is_down: [bool; 2],
-    offers: VecDeque<(Offer, Time)>,
+    pub is_down: [bool; 2],
+    pub offers: VecDeque<(Offer, Time)>,
     claims: VecDeque<(Claim, Time)>,
 }
 
@@ -112,33 +107,10 @@ pub enum Action {
     Connect(u16),
     /// A request that was held up reaches its host.
     Arrive(usize),
-    Give {
-        host: usize,
-        command: Command,
-        is_held_up: bool,
-    },
+    Give(usize, Command, Way),
+    /// The last command is sent again, with its date, to this host.
+    Retry(usize),
     Fault(Fault),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fault {
-    Session {
-        crane: u16,
-        host: usize,
-    },
-    CraneRestarts(u16),
-    HostRestarts(usize),
-    DeskRestarts(u16),
-    /// The host, or else the desk, finds their link down.
-    LinkDown {
-        host: usize,
-        desk: u16,
-        at_host: bool,
-    },
-    /// The crane's file no longer lists the console that has granted its drive.
-    Unlisted(u16),
-    /// All commands time out, and all notes on their way are lost.
-    TimePasses,
 }
 
 impl Action {
@@ -153,195 +125,136 @@ impl Action {
             Self::Reconnect(host, it) => (5, host, it),
             Self::Connect(it) => (6, 0, it),
             Self::Arrive(it) => (7, 0, it as u16),
-            Self::Give { .. } | Self::Fault(_) => (7, 0, 7),
+            Self::Give(..) | Self::Retry(_) | Self::Fault(_) => (7, 0, 7),
         };
         kind * 8 + host * 4 + usize::from(other)
     }
 }
 
 impl World {
-    /// If it `is_driven`, the first desk drives the first crane.
+    /// The first host has all cranes. If it `is_driven`, the first desk drives the first crane.
     pub fn new(cranes: u16, (desks, direct): (u16, u8), is_driven: bool) -> Self {
+        let started = Time::default();
         let crane = |it| Crane {
-            record: Record::new(it),
-            session: (0, 0),
+            record: Record::new(it, started),
+            host: Some(0),
+            session: 0,
+            obeyed: (it + 1, started),
             epochs: (NOBODY, 0),
-            is_released: false,
-            obeyed: Time::default(),
         };
         let mut world = Self {
-            now: Time::default() + TimeDelta::from_secs(10),
+            now: started + TimeDelta::from_secs(10),
             cranes: (0..cranes.into()).map(crane).collect(),
-            hosts: [1, 2].map(|it| HostEnd::new(it << 32, cranes, desks)),
+            hosts: [1, 2]
+                .map(|it| HostEnd::new(it << 32, started, &vec![true; cranes.into()], desks)),
             desks: vec![with_hosts(Desk::default()); desks.into()],
             direct,
             names: 10,
             last_wire: 0,
-            judge: Judge::new([0, 1].map(|it| (it < cranes).then_some(0))),
-            requests: vec![],
-            answers: vec![],
-            written: vec![],
+            clients: Clients::default(),
+            written: Vec::new(),
             is_calm: true,
+            judge: Judge::new([0, 1].map(|it| (it < cranes).then_some(0))),
             counts: Counts::default(),
         };
-        world.heal();
+        assert_eq!(world.heal(), None);
         if is_driven {
-            let command = Command::Assign {
-                desk: 0,
-                crane: 0,
-                mode: Mode::Control,
-                if_free: false,
-                may_end_drive: true,
-            };
-            world.act(Action::Give { host: 0, command, is_held_up: false });
-            world.heal();
-            assert!(world.drive_of(0).is_some());
+            world.act(Action::Give(0, Command::control(0, 0), Way::Prompt));
+            assert_eq!((world.heal(), world.drive_of(0).is_some()), (None, true));
         }
+        world.counts = Counts::default();
         world
     }
 
-    fn links(&self, count: usize) -> impl Iterator<Item = (usize, u16)> + use<> {
+    pub fn links(count: usize) -> impl Iterator<Item = (usize, u16)> {
         (0..HOSTS).flat_map(move |host| (0..count as u16).map(move |it| (host, it)))
     }
 
-    fn is_in_session(&self, host: usize, crane: u16) -> bool {
-        let (own, name) = self.cranes[usize::from(crane)].session;
-        own == host
-            && !self.cranes[usize::from(crane)].is_released
-            && self.hosts[host].cranes[usize::from(crane)].session == Some(name)
+    pub fn name(&mut self) -> u64 {
+        self.names += 1;
+        self.names
+    }
+
+    pub fn is_in_session(&self, host: usize, crane: u16) -> bool {
+        let own = &self.cranes[usize::from(crane)];
+        own.host == Some(host)
+            && self.hosts[host].cranes[usize::from(crane)].session == Some(own.session)
+    }
+
+    fn may_have_session(&self, host: usize, crane: u16) -> bool {
+        let link = &self.hosts[host].cranes[usize::from(crane)];
+        self.cranes[usize::from(crane)].host == Some(host)
+            && !link.is_removed
+            && link.console.allows_session()
     }
 
     pub fn deliveries(&self, actions: &mut Vec<Action>) {
-        for (host, crane) in self.links(self.cranes.len()) {
+        for (host, crane) in Self::links(self.cranes.len()) {
             let (link, own) =
                 (&self.hosts[host].cranes[usize::from(crane)], &self.cranes[usize::from(crane)]);
             let has_work = link.question.is_some()
                 || self.hosts[host].rules.awaits_crane_epochs(crane)
                 || own.record.has_news()
                 || link.epochs != own.epochs;
-            let has_work = has_work && link.reply.is_none();
-            match self.is_in_session(host, crane) {
-                true => actions.extend(has_work.then_some(Action::ToCrane(host, crane))),
-                false => actions.extend(
-                    (link.session.is_some() || (own.session.0 == host && !own.is_released))
-                        .then_some(Action::Notice(host, crane)),
-                ),
-            }
-            actions.extend(link.reply.is_some().then_some(Action::FromCrane(host, crane)));
+            let is_in_session = self.is_in_session(host, crane);
+            let sends = (is_in_session && has_work && link.reply.is_none()) || link.console.calls();
+            let notices =
+                !is_in_session && (link.session.is_some() || self.may_have_session(host, crane));
+            actions.extend((sends && !link.is_removed).then_some(Action::ToCrane(host, crane)));
+            actions.extend(notices.then_some(Action::Notice(host, crane)));
+            let hears = link.reply.is_some() || link.console.has_reply();
+            actions.extend(hears.then_some(Action::FromCrane(host, crane)));
         }
-        for (host, desk) in self.links(self.desks.len()) {
+        for (host, desk) in Self::links(self.desks.len()) {
             let link = &self.hosts[host].desks[usize::from(desk)];
             actions.extend((!link.offers.is_empty()).then_some(Action::ToDesk(host, desk)));
             actions.extend((!link.claims.is_empty()).then_some(Action::FromDesk(host, desk)));
-            actions.extend(
-                (link.is_broken || link.is_down != [false; 2])
-                    .then_some(Action::Reconnect(host, desk)),
-            );
+            let is_down = link.is_broken || link.is_down != [false; 2];
+            actions.extend(is_down.then_some(Action::Reconnect(host, desk)));
             actions.extend((host == 0 && self.is_offered(desk)).then_some(Action::Connect(desk)));
         }
-        actions.extend(
-            self.requests.iter().filter(|it| !it.has_arrived).map(|it| Action::Arrive(it.place)),
-        );
+        actions.extend(self.clients.held_up().map(Action::Arrive));
     }
 
     fn is_offered(&self, desk: u16) -> bool {
-        let drive = self.desks[usize::from(desk)].drive();
-        drive.is_some_and(|it| {
+        self.desks[usize::from(desk)].drive().is_some_and(|it| {
             let offered = self.cranes[usize::from(it.crane)].record.offered(self.now);
             offered.is_some_and(|offer| offer.0.1 == it.grant)
         })
     }
 
-    /// The grant under which the crane has a connection to this desk, and obeys that.
-    fn direct_drive_of(&self, desk: u16) -> Option<Drive> {
-        self.desks[usize::from(desk)].drive().filter(|it| {
-            let driver = self.cranes[usize::from(it.crane)].record.direct_driver();
-            driver.is_some_and(|driver| driver.1 == it.grant)
-        })
-    }
-
     /// The first that is not on one of these wires.
     pub fn next_delivery(&self, stalled: u64) -> Option<Action> {
-        let mut actions = Vec::new();
+        let mut actions = Vec::with_capacity(16);
         self.deliveries(&mut actions);
         actions.retain(|it| stalled >> it.wire() & 1 == 0);
         // A note is repeated until it is answered, so each wire must get its turn.
-        let next =
-            actions.iter().filter(|it| it.wire() > self.last_wire).min_by_key(|it| it.wire());
-        next.or(actions.iter().min_by_key(|it| it.wire())).copied()
-    }
-
-    pub fn commands(&self, actions: &mut Vec<Action>) {
-        let mut all = Vec::new();
-        for (host, desk) in self.links(self.desks.len()) {
-            for crane in (0..self.cranes.len() as u16)
-                .filter(|&it| self.hosts[host].cranes[usize::from(it)].session.is_some())
-            {
-                for (mode, if_free, may_end_drive) in [
-                    (Mode::Control, false, true),
-                    (Mode::Control, true, true),
-                    (Mode::Watch, false, true),
-                    (Mode::Watch, false, false),
-                ] {
-                    all.push((host, Command::Assign { desk, crane, mode, if_free, may_end_drive }));
-                }
-            }
-            all.extend(
-                [true, false].map(|may_end_drive| (host, Command::Release { desk, may_end_drive })),
-            );
-        }
-        for (host, crane) in self.links(self.cranes.len()) {
-            all.extend(
-                [true, false]
-                    .map(|keeps_driver| (host, Command::Take { crane, host, keeps_driver })),
-            );
-            all.push((host, Command::Free { crane, host }));
-        }
-        for (host, command) in all.into_iter().filter(|_| self.judge.has_room()) {
-            actions.extend([false, true].map(|is_held_up| Action::Give {
-                host,
-                command,
-                is_held_up,
-            }));
-        }
-    }
-
-    pub fn faults(&self, actions: &mut Vec<Action>) {
-        let mut faults =
-            Vec::from_iter((0..HOSTS).map(Fault::HostRestarts).chain([Fault::TimePasses]));
-        for (host, crane) in self.links(self.cranes.len()) {
-            faults.extend(
-                (!self.cranes[usize::from(crane)].is_released)
-                    .then_some(Fault::Session { crane, host }),
-            );
-            faults.extend(
-                [Fault::CraneRestarts(crane), Fault::Unlisted(crane)]
-                    .into_iter()
-                    .filter(|_| host == 0),
-            );
-        }
-        for (host, desk) in self.links(self.desks.len()) {
-            faults.extend([true, false].map(|at_host| Fault::LinkDown { host, desk, at_host }));
-            faults.extend((host == 0).then_some(Fault::DeskRestarts(desk)));
-        }
-        actions.extend(faults.into_iter().map(Action::Fault));
+        actions.into_iter().min_by_key(|it| (it.wire() <= self.last_wire, it.wire()))
     }
 
     pub fn act(&mut self, action: Action) {
         self.last_wire = action.wire();
         match action {
-            Action::ToCrane(host, crane) => self.reach_crane(host, crane),
-            Action::FromCrane(host, crane) => self.hear_crane(host, crane),
+            Action::ToCrane(host, crane) => {
+                self.reach_crane(host, crane);
+                self.call_crane(host, crane);
+            }
+            Action::FromCrane(host, crane) => {
+                self.hear_crane(host, crane);
+                self.hear_reply(host, crane);
+            }
             Action::Notice(host, crane) => self.notice(host, crane),
             Action::ToDesk(host, desk) => {
                 let (offer, at) = self.link(host, desk).offers.pop_front().expect("it was listed");
-                if self.desks[usize::from(desk)].handle_offer(host, &offer, at) {
+                if self.desks[usize::from(desk)].handle_offer(self.now, host, &offer, at) {
                     self.send_claim(host, desk);
                 }
             }
             Action::FromDesk(host, desk) => {
-                let (claim, at) = self.link(host, desk).claims.pop_front().expect("it was listed");
-                self.hosts[host].rules.handle_claim(self.now, desk, claim, at);
+                let (claim, _) = self.link(host, desk).claims.pop_front().expect("it was listed");
+                let rules = &mut self.hosts[host].rules;
+                rules.set_distance(desk, (self.direct >> desk & 1 == 1).then_some(TimeDelta::ZERO));
+                rules.handle_claim(self.now, desk, claim);
             }
             Action::Reconnect(host, desk) => self.reconnect(host, desk),
             Action::Connect(desk) => {
@@ -352,21 +265,8 @@ impl World {
                 own.close_foreign_epochs();
             }
             Action::Arrive(place) => self.arrive(place),
-            Action::Give { host, command, is_held_up } => {
-                self.pass(BETWEEN_COMMANDS);
-                self.conclude();
-                let place = self.judge.give(command, (self.now.as_nanos() / 1_000_000) as u32);
-                self.requests.push(Request {
-                    place,
-                    host,
-                    command,
-                    given_at: self.now,
-                    has_arrived: false,
-                });
-                if !is_held_up {
-                    self.arrive(place);
-                }
-            }
+            Action::Give(host, command, way) => self.give(host, command, way),
+            Action::Retry(host) => self.retry(host),
             Action::Fault(fault) => self.fail(fault),
         }
         self.conclude();
@@ -380,7 +280,7 @@ impl World {
             self.desks[usize::from(desk)].set_crane_heard(is_heard);
             self.desks[usize::from(desk)].pass_time(self.now, DEADLINE);
         }
-        for (host, desk) in self.links(self.desks.len()) {
+        for (host, desk) in Self::links(self.desks.len()) {
             if self.desks[usize::from(desk)].hosts_to_tell(false).any(|it| it == host) {
                 self.send_claim(host, desk);
             }
@@ -388,141 +288,80 @@ impl World {
                 self.send_offer(host, desk);
             }
         }
-        let (mut sight, mut steady) = (Sight::default(), 0);
-        for desk in 0..self.desks.len() as u16 {
-            if let Some((crane, grant)) = self.drive_of(desk) {
-                sight.drives |= port::drive(desk, crane);
-                self.written.retain(|it| it.2 != grant);
-                self.written.push((desk, crane, grant, self.now + DEADLINE));
-            }
-            if self.is_calm || self.direct >> desk & 1 == 1 {
-                steady |= port::of_desk(desk);
-            }
-        }
-        let (cranes, now) = (&self.cranes, self.now);
-        self.written.retain(|&(desk, crane, grant, until)| {
-            now <= until && cranes[usize::from(crane)].record.driver() == Some((desk, grant))
-        });
-        sight.trails = self.written.iter().fold(0, |all: Drives, it| all | port::drive(it.0, it.1));
-        sight.hosts = self.hosts_obeyed();
-        self.judge.look(sight, steady);
-        for (place, outcome) in std::mem::take(&mut self.answers) {
-            self.requests.retain(|it| it.place != place);
-            self.counts.0.0 += u64::from(outcome == Outcome::Done);
-            self.judge.answer(place, outcome);
-        }
+        self.look();
     }
 
-    fn hosts_obeyed(&self) -> [Option<u8>; 2] {
-        [0, 1]
-            .map(|it| self.cranes.get(it).filter(|it| !it.is_released).map(|it| it.session.0 as u8))
+    pub fn pass(&mut self, time: TimeDelta) {
+        self.now += time;
+        let now = self.now;
+        for (host, desk) in Self::links(self.desks.len()) {
+            self.link(host, desk).offers.retain(|it| now < it.1 + NOTE_DEADLINE);
+            self.link(host, desk).claims.retain(|it| now < it.1 + NOTE_DEADLINE);
+            self.hosts[host].rules.follow(now, desk);
+        }
+        Self::links(self.cranes.len()).for_each(|(host, crane)| self.expire_take(host, crane));
+        self.conclude();
     }
 
-    /// The crane that would deliver a command which the desk wrote now, and the desk's grant.
-    pub fn drive_of(&self, desk: u16) -> Option<(u16, Grant)> {
-        if let Some(Drive { crane, grant, sends: true }) = self.direct_drive_of(desk) {
-            return Some((crane, grant));
-        }
-        let own = &self.desks[usize::from(desk)];
-        let route = own.route().filter(|it| it.sends)?;
-        let (host, crane) = (&self.hosts[route.host], usize::from(route.crane));
-        let link = &host.cranes[crane];
-        let passes = !host.desks[usize::from(desk)].is_broken
-            && link.obeys == Some(desk)
-            && self.is_in_session(route.host, route.crane);
-        let is_delivered = link.epochs == self.cranes[crane].epochs;
-        // A host passes on only epochs that the desk has begun for its latest offer.
-        let is_latest = host.rules.began(desk) == Some(route.began);
-        (passes && is_delivered && is_latest)
-            .then(|| (route.crane, own.assignment().expect("it has a route").grant))
-    }
-
-    /// Delivers everything, and lets the commands time out. Returns the first breach of all time.
-    pub fn heal(&mut self) -> Option<&'static str> {
-        for has_waited in [false, true] {
-            if has_waited {
-                for crane in 0..self.cranes.len() as u16 {
-                    if self.cranes[usize::from(crane)].is_released {
-                        self.act(Action::Fault(Fault::Session { crane, host: 0 }));
-                    }
-                }
-                if !self.requests.is_empty() {
-                    self.act(Action::Fault(Fault::TimePasses));
-                }
-            }
-            for round in 0.. {
-                match self.next_delivery(0) {
-                    // A host answers no claim in the last half second of a command.
-                    Some(_) if round > 1_000 && !self.requests.is_empty() && !has_waited => break,
-                    Some(_) if round > 1_000 => return Some("it never comes to rest"),
-                    Some(action) => self.act(action),
-                    None => break,
-                }
-            }
-        }
-        let mut port = Port { hosts: self.hosts_obeyed(), ..Port::default() };
-        for (number, desk) in (0..).zip(&self.desks) {
-            let drives = self.drive_of(number).is_some();
-            let Some(own) = desk.assignment() else { continue };
-            port.desks[usize::from(number)] = Some((own.crane as u8, drives));
-            self.judge.demand(
-                desk.is_served() && drives == (own.mode == Mode::Control),
-                "a desk has a crane, and does not get that",
-            );
-        }
-        let is_driven = |(desk, grant)| self.drive_of(desk).is_some_and(|it| it.1 == grant);
-        let all_are_driven = self.cranes.iter().filter_map(|it| it.record.driver()).all(is_driven);
-        self.judge.demand(all_are_driven, "a crane is not free, and nobody drives it");
-        self.judge.rest(port);
-        self.is_calm = true;
-        self.judge.breach
-    }
-
-    fn link(&mut self, host: usize, desk: u16) -> &mut ToDesk {
+    pub fn link(&mut self, host: usize, desk: u16) -> &mut ToDesk {
         &mut self.hosts[host].desks[usize::from(desk)]
     }
 
+    pub fn ends(&mut self, host: usize, crane: u16) -> (&mut ToCrane, &mut Crane) {
+        (&mut self.hosts[host].cranes[usize::from(crane)], &mut self.cranes[usize::from(crane)])
+    }
+
     fn reach_crane(&mut self, host: usize, crane: u16) {
-        let (link, own) = (
-            &mut self.hosts[host].cranes[usize::from(crane)],
-            &mut self.cranes[usize::from(crane)],
-        );
+        let (now, is_in_session) = (self.now, self.is_in_session(host, crane));
+        let (link, own) = self.ends(host, crane);
+        if !is_in_session || link.reply.is_some() {
+            return;
+        }
         if let Some(question) = &link.question {
-            own.record.handle_question(self.now, Console::FIRST, question);
+            own.record.handle_question(now, hawser_wire::Console::FIRST, question);
         }
         if own.record.allows(link.epochs.0) {
             own.epochs = link.epochs;
         }
         own.close_foreign_epochs();
-        let answer = own.record.answer(self.now).map(|it| Answer { key: Some(KEY), ..it });
+        let answer = own.record.answer(now).map(|it| Answer { key: Some(KEY), ..it });
         link.reply = Some((answer, own.epochs));
     }
 
     fn hear_crane(&mut self, host: usize, crane: u16) {
         let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
         let link = &mut cranes[usize::from(crane)];
-        let (answer, epochs) = link.reply.take().expect("it was listed");
+        let Some((answer, epochs)) = link.reply.take() else { return };
         if epochs == link.epochs && rules.awaits_crane_epochs(crane) {
             rules.note_crane_has_epochs(self.now, crane);
         }
         if let Some(answer) = answer {
             link.question.take_if(|it| it.number == answer.number);
+            link.console.order.note_answer(self.now, &answer);
             rules.handle_answer(self.now, crane, answer);
         }
     }
 
     /// The host's session ends, and it gets a new one if the crane is its own.
-    fn notice(&mut self, host: usize, crane: u16) {
-        let (own, end) = (&mut self.cranes[usize::from(crane)], &mut self.hosts[host]);
-        let link = &mut end.cranes[usize::from(crane)];
+    pub fn notice(&mut self, host: usize, crane: u16) {
+        let (link, _) = self.ends(host, crane);
         (link.session, link.question, link.reply) = Default::default();
-        end.rules.end_crane_session(crane);
-        if own.session.0 == host && !own.is_released {
-            self.names += 1;
-            (own.session.1, own.epochs, link.session) =
-                (self.names, (NOBODY, u64::MAX), Some(self.names));
-            own.record.begin_session(Continued);
+        if self.may_have_session(host, crane) {
+            self.begin_session(host, crane, SessionStart::Continued);
+            let now = self.now;
+            let (link, own) = self.ends(host, crane);
+            link.session = Some(own.session);
+            link.console.begin_session(now);
         }
+        self.hosts[host].rules.end_crane_session(crane);
+    }
+
+    /// Only at the crane.
+    pub fn begin_session(&mut self, host: usize, crane: u16, start: SessionStart) {
+        let session = self.name();
+        let own = &mut self.cranes[usize::from(crane)];
+        (own.host, own.session, own.epochs) = (Some(host), session, (NOBODY, u64::MAX));
+        own.record.begin_session(self.now, start);
     }
 
     fn reconnect(&mut self, host: usize, desk: u16) {
@@ -536,139 +375,7 @@ impl World {
         self.desks[usize::from(desk)].set_link_down(host, false);
     }
 
-    fn arrive(&mut self, place: usize) {
-        let request = self.requests.iter_mut().find(|it| it.place == place).expect("it was listed");
-        request.has_arrived = true;
-        let Request { host, command, given_at, .. } = *request;
-        let (rules, date, id) =
-            (&mut self.hosts[host].rules, Given::from(given_at).into(), place as u64);
-        let (fails_at, is_late) =
-            (self.now + COMMAND_WITHIN, self.now > given_at + crate::STARTS_WITHIN);
-        let started = match command {
-            Command::Assign { .. } | Command::Take { .. } if is_late => Err(Refusal::TooOld),
-            Command::Assign { desk, crane, mode, if_free, may_end_drive } => {
-                let direct = (self.direct >> desk & 1 == 1)
-                    .then_some(Direct { key: KEY, distance: TimeDelta::ZERO });
-                let command = Assign {
-                    desk,
-                    crane,
-                    mode,
-                    direct,
-                    if_free,
-                    may_end_drive,
-                    hears_crane: true,
-                    operator: None,
-                    date,
-                    fails_at,
-                };
-                rules.assign(self.now, id, command, |_| true)
-            }
-            Command::Release { desk, may_end_drive } => {
-                rules.release(self.now, id, Release { desk, may_end_drive, date, fails_at })
-            }
-            Command::Take { crane, .. } | Command::Free { crane, .. }
-                if given_at < self.cranes[usize::from(crane)].obeyed =>
-            {
-                Err(Refusal::TooOld)
-            }
-            Command::Take { crane, keeps_driver, .. } => {
-                let own = &mut self.cranes[usize::from(crane)];
-                own.obeyed = given_at;
-                if own.is_released || own.session.0 != host {
-                    self.begin_session(crane, host, if keeps_driver { Continued } else { Taken });
-                }
-                self.answers.push((place, Outcome::Done));
-                Ok(())
-            }
-            Command::Free { crane, .. } if self.is_in_session(host, crane) => {
-                let own = &mut self.cranes[usize::from(crane)];
-                (own.obeyed, own.is_released, self.is_calm) = (given_at, true, false);
-                own.record.begin_session(Afresh);
-                own.close_foreign_epochs();
-                self.hosts[host].rules.note_crane_released(crane);
-                self.notice(host, crane);
-                self.answers.push((place, Outcome::Done));
-                Ok(())
-            }
-            Command::Free { .. } => Err(Refusal::CraneUnheard),
-        };
-        self.answers.extend(started.err().map(|_| (place, Outcome::Refused)));
-    }
-
-    fn begin_session(&mut self, crane: u16, host: usize, start: SessionStart) {
-        let own = &mut self.cranes[usize::from(crane)];
-        (own.session.0, own.is_released, self.is_calm) = (host, false, false);
-        self.notice(host, crane);
-        self.cranes[usize::from(crane)].record.begin_session(start);
-    }
-
-    pub fn pass(&mut self, time: TimeDelta) {
-        self.now += time;
-        for (host, desk) in self.links(self.desks.len()) {
-            let now = self.now;
-            self.link(host, desk).offers.retain(|it| now < it.1 + NOTE_DEADLINE);
-            self.link(host, desk).claims.retain(|it| now < it.1 + NOTE_DEADLINE);
-            self.hosts[host].rules.follow(now, desk);
-            self.carry_out(host);
-        }
-    }
-
-    fn fail(&mut self, fault: Fault) {
-        self.names += 1;
-        self.is_calm = false;
-        match fault {
-            Fault::Session { crane, host } => {
-                self.judge.note(Event::Moves { crane, host });
-                self.begin_session(crane, host, Continued);
-            }
-            Fault::CraneRestarts(crane) => {
-                self.judge.note(Event::EndsDrive(crane));
-                self.judge.note(Event::MayLeave(crane));
-                let own = &mut self.cranes[usize::from(crane)];
-                (own.record, own.session.1) = (Record::new(self.names), self.names);
-            }
-            Fault::HostRestarts(host) => {
-                self.answers.extend(
-                    self.requests
-                        .iter()
-                        .filter(|it| it.host == host && it.has_arrived)
-                        .map(|it| (it.place, Outcome::Unknown)),
-                );
-                let (old, new) =
-                    (&self.hosts[host], (self.cranes.len() as u16, self.desks.len() as u16));
-                let mut end = HostEnd::new(self.names << 32, new.0, new.1);
-                end.desks
-                    .iter_mut()
-                    .zip(&old.desks)
-                    .for_each(|(new, old)| new.offers = old.offers.clone());
-                self.hosts[host] = end;
-            }
-            Fault::DeskRestarts(desk) => {
-                self.judge.note(Event::Clears(desk));
-                self.desks[usize::from(desk)] = with_hosts(Desk::restarted(self.now));
-                for host in 0..HOSTS {
-                    self.link(host, desk).is_broken = true;
-                    self.link(host, desk).offers.clear();
-                }
-            }
-            Fault::LinkDown { host, desk, at_host } => {
-                self.link(host, desk).is_down[usize::from(!at_host)] = true;
-                match at_host {
-                    true => self.hosts[host].rules.set_desk_heard(desk, false),
-                    false => self.desks[usize::from(desk)].set_link_down(host, true),
-                }
-            }
-            Fault::Unlisted(crane) => {
-                self.judge.note(Event::EndsDrive(crane));
-                let own = &mut self.cranes[usize::from(crane)];
-                own.record.keep_grants_of(|_| false);
-                own.close_foreign_epochs();
-            }
-            Fault::TimePasses => self.pass(COMMAND_WITHIN),
-        }
-    }
-
-    fn carry_out(&mut self, host: usize) {
+    pub fn carry_out(&mut self, host: usize) {
         while let Some(effect) = self.hosts[host].rules.poll_effect() {
             let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
             match effect {
@@ -679,20 +386,19 @@ impl World {
                 Effect::Obey { crane, desk } => cranes[usize::from(crane)].obeys = Some(desk),
                 Effect::Show { desk, .. } => rules.note_desk_has_epochs(self.now, desk),
                 Effect::Ask { crane } => {
-                    let link = &mut cranes[usize::from(crane)];
-                    link.question = rules.question(self.now, crane).or(link.question.take());
+                    let ToCrane { console: Console { order, .. }, question, .. } =
+                        &mut cranes[usize::from(crane)];
+                    if let Some(new) = rules.question(self.now, crane, order.commanded_by()) {
+                        order.note_question(self.now, question.insert(new));
+                    }
                 }
                 Effect::Tell { desk } => self.send_offer(host, desk),
                 Effect::Done { command, outcome } => {
-                    let outcome = match outcome {
-                        Ok(()) => Outcome::Done,
-                        Err(Refusal::Ended(_) | Refusal::DeskUnheard) => Outcome::Unknown,
-                        Err(_) => Outcome::Refused,
-                    };
-                    self.answers.push((command as usize, outcome));
+                    self.counts.last = Some(outcome);
+                    self.clients.answer(command as usize, outcome.into());
                 }
                 Effect::Changed { cause: Cause::Followed, is_new: true, .. } => {
-                    self.counts.0.1 += 1
+                    self.counts.follows += 1
                 }
                 Effect::Changed { .. } | Effect::Hide { .. } | Effect::Copy { .. } => {}
             }
@@ -717,7 +423,7 @@ impl World {
     }
 }
 
-fn with_hosts(mut desk: Desk<usize>) -> Desk<usize> {
+pub fn with_hosts(mut desk: Desk<usize>) -> Desk<usize> {
     (0..HOSTS).for_each(|it| desk.add_host(it, &it.to_string()));
     desk
 }
@@ -731,7 +437,7 @@ fn post<T: PartialEq>(wire: &mut VecDeque<T>, note: T) {
 }
 
 impl Crane {
-    fn close_foreign_epochs(&mut self) {
+    pub fn close_foreign_epochs(&mut self) {
         if !self.record.allows(self.epochs.0) {
             self.epochs = (NOBODY, u64::MAX);
         }
@@ -739,17 +445,31 @@ impl Crane {
 }
 
 impl HostEnd {
-    fn new(seed: u64, cranes: u16, desks: u16) -> Self {
+    /// With each crane that `is_listed`.
+    pub fn new(seed: u64, now: Time, is_listed: &[bool], desks: u16) -> Self {
         let mut rules = Host::new(seed);
-        (0..cranes).for_each(|it| rules.add_crane(it, ""));
+        (0..).zip(is_listed).filter(|it| *it.1).for_each(|it| rules.add_crane(it.0, ""));
         (0..desks).for_each(|it| rules.add_desk(it, true, Some(0)));
         rules.set_loading(false);
-        let cranes = vec![ToCrane { epochs: (NOBODY, 0), ..ToCrane::default() }; cranes.into()];
+        let cranes = is_listed.iter().map(|&it| ToCrane::new(now, it)).collect();
+        Self { rules, cranes, desks: vec![ToDesk::broken(); desks.into()] }
+    }
+}
+
+impl ToCrane {
+    pub fn new(now: Time, is_listed: bool) -> Self {
         Self {
-            rules,
-            cranes,
-            desks: vec![ToDesk { is_broken: true, ..ToDesk::default() }; desks.into()],
+            is_removed: !is_listed,
+            console: Console::new(now),
+            epochs: (NOBODY, 0),
+            ..Self::default()
         }
+    }
+}
+
+impl ToDesk {
+    pub fn broken() -> Self {
+        Self { is_broken: true, ..Self::default() }
     }
 }
 
