@@ -25,7 +25,7 @@ pub enum Outcome {
 /// A command that is not done may end what it would have ended, and begin nothing. A repeat ends nothing.
 #[derive(Clone, Copy, Debug)]
 enum Part {
-    /// The crane's driver has a gap, and goes on.
+    /// Those drives have a gap, and go on.
     Pause,
     /// It becomes a watcher.
     Displace,
@@ -302,10 +302,8 @@ impl Reading {
         let mut whole = self.port;
         whole.obey(command).filter(|_| whole != self.port)?;
         match (command, part) {
-            (Command::Assign { crane, mode: Mode::Control, .. }, Part::Pause) => {
-                self.unseen |= self.port.drives() & of_crane(crane)
-            }
-            (
+            (_, Part::Pause) => self.unseen |= self.port.drives() & !whole.drives(),
+(
                 Command::Assign { crane, mode: Mode::Control, .. } | Command::Free { crane, .. },
                 Part::Displace,
             ) => self.port.end_drive(crane),

@@ -155,6 +155,7 @@ impl Port {
                 self.end_drive(crane);
                 Some(of_crane(crane))
             }
+            Command::Free { crane, .. } if self.hosts[usize::from(crane)].is_none() => Some(0),
             Command::Free { crane, host } => {
                 self.hosts[usize::from(crane)].take_if(|it| usize::from(*it) == host)?;
                 self.end_drive(crane);
