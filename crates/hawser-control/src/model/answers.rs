@@ -2,12 +2,17 @@
 
 use hawser_wire::TimeDelta;
 
-use super::stories::{ROUTES, Story, TAKEOVER};
-use super::world::{Action, Fault, World};
+use super::clients::Way;
+use super::faults::Fault;
+use super::judge::Outcome;
+use super::port::{Command, Right};
+use super::stories::{ROUTES, Story, TAKEOVER, for_desk, give};
+use super::world::{Action, World};
 use crate::Mode::{self, Control, Watch};
-use crate::SessionStart::{Continued, Taken};
-use crate::{Given, Refusal};
+use crate::{Failure, Given, Refusal};
 
+const TOO_OLD: Option<Result<(), Failure>> = Some(Err(Failure::Refused(Refusal::TooOld)));
+const NO_WORD: Option<Result<(), Failure>> = Some(Err(Failure::Unheard));
 const UNHEARD: [Fault; 2] = [
     Fault::LinkDown { host: 0, desk: 0, at_host: true },
     Fault::LinkDown { host: 1, desk: 0, at_host: true },
@@ -20,12 +25,13 @@ impl Story {
         host: usize,
         to: Option<(u16, Mode)>,
         ages: [u64; 2],
-    ) -> Option<Result<(), Refusal>> {
+    ) -> Option<Result<(), Failure>> {
         let [earliest, latest] = ages.map(|it| self.0.now - TimeDelta::from_millis(it));
-        self.0.command((host, 0, to, false), Given { earliest, latest }, true);
+        let place = self.0.send(host, for_desk(0, to), Given { earliest, latest });
+ self.0.arrive(place);
         self.0.conclude();
         self.deliver();
-        self.0.counts.1
+        self.0.counts.last
     }
 
     fn wait(&mut self, millis: u64) {
@@ -51,7 +57,7 @@ fn a_host_that_is_cut_off_confirms_no_release_on_what_its_crane_has_said_before(
             story.fail(TAKEOVER);
             assert!(story.command(1, 0, Some(Control)));
             assert!(!story.command(0, 0, None), "{direct} {was_driven}");
-            assert_eq!(story.0.counts.1, Some(Err(Refusal::DeskUnheard)));
+            assert_eq!(story.0.counts.last, NO_WORD);
         }
     }
 }
@@ -66,7 +72,7 @@ fn a_desk_that_hears_nothing_is_released_on_the_word_of_its_crane() {
             assert_eq!(story.0.cranes[0].record.driver(), None);
         }
         assert!(!story.command(1, 0, None));
-        assert_eq!(story.0.counts.1, Some(Err(Refusal::DeskUnheard)), "as if it were cut off");
+        assert_eq!(story.0.counts.last, NO_WORD, "as if it were cut off");
         story.cut_from_crane(0);
         assert!(!story.command(0, 0, None));
         assert!(!story.drives_after(&[]));
@@ -82,7 +88,7 @@ fn a_release_that_is_too_old_leaves_the_desk_as_it_is() {
             story.wait(2_000);
             assert_eq!(story.give(0, Some((0, Control)), [0, 0]), Some(Ok(())));
             story.wait(300);
-            assert_eq!(story.give(1, None, ages), Some(Err(Refusal::TooOld)));
+            assert_eq!(story.give(1, None, ages), TOO_OLD);
             story.fail(TAKEOVER);
             assert!(story.drives_after(&[]), "{direct} {ages:?}");
         }
@@ -122,7 +128,7 @@ fn a_release_that_has_failed_ends_no_assignment_that_has_followed_it_closely() {
         let mut story = Story(World::new(1, (1, direct), true), Vec::new());
         story.stop_hearing_desk(1);
         story.wait(1_000);
-        assert_eq!(story.give(1, None, [0, 0]), Some(Err(Refusal::DeskUnheard)));
+        assert_eq!(story.give(1, None, [0, 0]), NO_WORD);
         assert_eq!(story.give(0, None, [0, 0]), Some(Ok(())));
         story.wait(20);
         assert_eq!(story.give(0, Some((0, Control)), [20, 20]), Some(Ok(())));
@@ -134,8 +140,7 @@ fn a_release_that_has_failed_ends_no_assignment_that_has_followed_it_closely() {
 fn an_assignment_that_is_given_again_while_it_is_under_way_counts_from_the_second_time() {
     for direct in ROUTES {
         for (old, moves) in [(Some((1, Control)), false), (None, false), (None, true)] {
-            let mut story = Story(World::new(2, (1, direct), false), Vec::new());
-            story.fail(Fault::Session { crane: 1, host: 1, start: Taken });
+            let mut story = Story::with_two_cranes(direct, false);
             story.cut_from_crane(0);
             for _ in 0..2 {
                 story.wait(300);
@@ -143,9 +148,9 @@ fn an_assignment_that_is_given_again_while_it_is_under_way_counts_from_the_secon
             }
             story.1.clear();
             story.deliver();
-            assert_eq!(story.0.counts.0.0, 2);
+            assert_eq!(story.0.done(), 2);
             if moves {
-                story.fail(Fault::Session { crane: 0, host: 1, start: Continued });
+                story.fail(Fault::Session { crane: 0, host: 1 });
             }
             assert_ne!(story.give(1, old, [250, 250]), Some(Ok(())), "{direct} {old:?}");
             assert_eq!(story.0.heal(), None);
@@ -158,13 +163,13 @@ fn an_assignment_that_is_given_again_while_it_is_under_way_counts_from_the_secon
 fn an_old_assignment_gets_no_crane_that_a_later_one_has_had_although_that_is_free() {
     for direct in ROUTES {
         let mut story = Story(World::new(1, (2, direct), false), Vec::new());
-        let command =
-            |desk, to, is_held_up| Action::Command { host: 0, desk, to, if_free: true, is_held_up };
-        let old = story.0.now;
-        story.act(command(1, Some((0, Control)), false));
-        story.act(command(1, None, false));
-        story.0.command((0, 0, Some((0, Control)), true), old.into(), true);
-        assert_eq!(story.0.counts.1, Some(Err(Refusal::TooOld)));
+        let if_free = |desk| Command::Assign { desk, crane: 0, mode: Control, right: Right::IfFree };
+        story.1.push(Action::Arrive(0));
+        story.act(Action::Give(0, if_free(0), Way::HeldUp));
+        story.act(give(0, if_free(1)));
+        story.act(give(0, for_desk(1, None)));
+        story.act(Action::Arrive(0));
+        assert_eq!(story.0.counts.last, TOO_OLD);
     }
 }
 
@@ -175,15 +180,13 @@ fn an_assignment_that_the_desk_has_dropped_is_not_confirmed() {
         for steps in 0..40 {
             let mut world = World::new(1, (1, direct), false);
             let to = Some((0, Control));
-            world.act(Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false });
-            for _ in 0..steps {
-                world.next_delivery(0).into_iter().for_each(|it| world.act(it));
-            }
-            let was_confirmed = world.counts.0.0 == 1;
+            world.act(give(0, for_desk(0, to)));
+            world.step(steps);
+            let was_confirmed = world.done() == 1;
             world.act(Action::Fault(Fault::DeskRestarts(0)));
             world.act(Action::Reconnect(0, 0));
             assert_eq!(world.heal(), None);
-            assert_eq!(world.counts.0.0 == 1, was_confirmed, "{direct} {steps}");
+            assert_eq!(world.done() == 1, was_confirmed, "{direct} {steps}");
         }
     }
 }
@@ -195,19 +198,15 @@ fn a_client_that_may_change_only_watchers_ends_no_drive() {
         for (to, knows) in
             [None, Some((1, Watch))].into_iter().flat_map(|it| [(it, true), (it, false)])
         {
-            let mut story = Story(World::new(2, (1, direct), false), Vec::new());
-            story.fail(Fault::Session { crane: 1, host: 1, start: Taken });
+            let mut story = Story::with_two_cranes(direct, false);
             story.1.extend((!knows).then_some(Action::FromDesk(1, 0)));
             assert!(story.command(0, 0, Some(Control)));
-            story.0.command((1, 0, to, false), story.0.now.into(), false);
-            story.0.conclude();
+            let (desk, right) = (0, Right::Watchers);
+            let assign = |(crane, mode)| Command::Assign { desk, crane, mode, right };
+            story.act(give(1, to.map_or(Command::Release { desk, right }, assign)));
             story.1.clear();
             story.deliver();
-            let outcome = story.0.counts.1.unwrap();
-            assert!(
-                outcome == Err(Refusal::Controls) || (outcome.is_err() && !knows),
-                "{outcome:?}"
-            );
+            assert_eq!(story.0.counts.last, Some(Err(Refusal::Controls.into())));
             assert_eq!(story.0.heal(), None);
             assert_eq!(story.0.drive_of(0).map(|it| it.0), Some(0), "{direct} {to:?} {knows}");
         }
@@ -225,16 +224,18 @@ fn a_repeat_keeps_its_grant_at_a_host_that_has_yet_to_hear_of_it() {
             let before = story.0.desks[0].assignment().cloned();
             story.0.act(Action::Fault(Fault::HostRestarts(0)));
             for step in 0.. {
-                story.0.command((0, 0, Some((0, mode)), false), story.0.now.into(), true);
-                if story.0.counts.1.is_none() {
+                let place = story.0.send(0, for_desk(0, Some((0, mode))), story.0.now.into());
+                story.0.arrive(place);
+                story.0.conclude();
+                if story.0.counts.last.is_none() {
                     break;
                 }
-                assert!(step < 100, "{:?}", story.0.counts.1);
+                assert!(step < 100, "{:?}", story.0.counts.last);
                 let stalled = wire.filter(|_| step < 20).map_or(0, |it| 1 << it.wire());
                 story.0.next_delivery(stalled).into_iter().for_each(|it| story.0.act(it));
             }
             story.0.conclude();
-            assert_eq!((story.0.heal(), story.0.counts.1), (None, Some(Ok(()))));
+            assert_eq!((story.0.heal(), story.0.counts.last), (None, Some(Ok(()))));
             assert_eq!(story.0.desks[0].assignment(), before.as_ref(), "{direct} {wire:?}");
         }
     }
@@ -247,13 +248,11 @@ fn an_assignment_that_is_given_again_at_any_step_is_confirmed_each_time() {
             let mut world = World::new(1, (1, direct), false);
             let to = Some((0, Control));
             let command =
-                Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false };
+                give(0, for_desk(0, to));
             (0..2).for_each(|_| world.act(command));
-            for _ in 0..steps {
-                world.next_delivery(0).into_iter().for_each(|it| world.act(it));
-            }
+            world.step(steps);
             world.act(command);
-            assert_eq!((world.heal(), world.counts.0.0), (None, 3), "{direct} {steps}");
+            assert_eq!((world.heal(), world.done()), (None, 3), "{direct} {steps}");
         }
     }
 }
@@ -263,16 +262,68 @@ fn an_assignment_that_is_given_again_at_any_step_is_confirmed_each_time() {
 fn a_release_that_has_failed_waits_for_the_desk_through_all_that_does_not_reach_it() {
     for direct in ROUTES {
         for reloads in [false, true] {
-            let mut story = Story(World::new(2, (1, direct), true), Vec::new());
-            story.fail(Fault::Session { crane: 1, host: 1, start: Taken });
+            let mut story = Story::with_two_cranes(direct, true);
             story.cut_from_desk(1);
             assert!(!story.command(1, 0, None));
             match reloads {
-                true => story.0.reconnect_by_reload(1, 0),
+                true => story.fail(Fault::Reloads { host: 1, desk: 0 }),
                 false => assert_eq!(story.give(1, Some((1, Watch)), [0, 0]), None),
             }
             story.fail(Fault::TimePasses);
             assert!(!story.drives_after(&[]), "{direct} {reloads}");
         }
+    }
+}
+
+/// Each is given before the later one, and comes after that is done.
+#[test]
+fn no_command_that_was_held_up_undoes_a_later_one_of_any_kind() {
+    let take = |host| (host, Command::Take { crane: 0, host, keeps_driver: false });
+    let (assign, free) = ((0, Command::control(1, 0)), (0, Command::Free { crane: 0, host: 0 }));
+    let release = |host| (host, for_desk(1, None));
+    for direct in ROUTES {
+        for (old, later) in [
+            (take(1), &[assign][..]),
+            (free, &[assign]),
+            (release(0), &[assign]),
+            (release(1), &[assign]),
+            (take(1), &[free]),
+            (assign, &[free, take(0)]),
+            (assign, &[take(1), take(0)]),
+            (assign, &[release(1)]),
+        ] {
+            let mut story = Story(World::new(1, (2, direct), true), vec![Action::Arrive(0)]);
+            story.act(Action::Give(old.0, old.1, Way::HeldUp));
+            later.iter().for_each(|&(host, it)| story.act(give(host, it)));
+            assert_eq!((story.0.heal(), story.0.done()), (None, later.len()), "{old:?} {later:?}");
+            assert_eq!(story.0.counts.answers.last(), Some(&(old.1, Outcome::Refused)));
+        }
+    }
+}
+
+/// Otherwise a host that refuses everything would pass.
+#[test]
+fn each_command_that_follows_the_answer_to_the_last_is_done() {
+    for direct in 0..4 {
+        let mut dice = fastrand::Rng::with_seed(direct.into());
+        let mut world = World::new(2, (2, direct), false);
+        for _ in 0..500 {
+            let (desk, crane, other) = (dice.u16(..2), dice.u16(..2), dice.usize(..2));
+            let take = |host, keeps_driver| (host, Command::Take { crane, host, keeps_driver });
+            let (host, command) = match (world.cranes[usize::from(crane)].host, dice.u8(..7)) {
+                (None, _) | (_, 0) => take(other, dice.bool()),
+                (Some(host), 1) => (host, Command::Free { crane, host }),
+                (_, 2) => (other, for_desk(desk, None)),
+                (Some(host), 3) => (host, for_desk(desk, Some((crane, Watch)))),
+                (Some(host), _) => (host, Command::control(desk, crane)),
+            };
+            world.act(give(host, command));
+            for _ in 0..3 {
+                world.deliver(0);
+                world.clients.wait().then(|| world.act(Action::Fault(Fault::Moment)));
+            }
+            assert_eq!(world.counts.answers.pop(), Some((command, Outcome::Done)), "{direct}");
+        }
+        assert_eq!(world.heal(), None);
     }
 }

@@ -1,14 +1,14 @@
 //! Stories in which a crane leaves a host's file.
 
+use super::faults::Fault;
 use super::stories::{ROUTES, Story, TAKEOVER};
-use super::world::{Fault, World};
+use super::world::World;
 use crate::Mode::Control;
-use crate::SessionStart::Continued;
 
 impl Story {
     fn drop_crane(&mut self, host: usize, restarts: bool) {
         self.cut_from_crane(host);
-        self.0.edit_file(host, false, restarts);
+        self.fail(Fault::Removes { host, crane: 0, restarts });
         self.fail(Fault::TimePasses);
     }
 }
@@ -23,7 +23,7 @@ fn a_drive_whose_crane_has_left_its_hosts_file_does_not_come_back_with_that() {
             }
             story.drop_crane(0, restarts);
             assert_eq!(story.0.desks[0].assignment().is_none(), hears_desk, "{direct} {restarts}");
-            story.0.edit_file(0, true, false);
+            story.fail(Fault::PutsBack { host: 0, crane: 0 });
             assert_eq!(story.0.heal(), None);
             assert_eq!(story.0.desks[0].assignment(), None, "{direct} {restarts} {hears_desk}");
 
@@ -52,9 +52,9 @@ fn a_host_that_has_lost_a_crane_ends_no_drive_by_dropping_it_and_confirms_no_rel
             // For a moment no host serves the desk.
             story.fail(Fault::HostRestarts(1));
             assert!(story.0.drive_of(0).is_some(), "{direct} {restarts}");
-            story.0.edit_file(0, true, false);
+            story.fail(Fault::PutsBack { host: 0, crane: 0 });
             story.1.clear();
-            story.fail(Fault::Session { crane: 0, host: 0, start: Continued });
+            story.fail(Fault::Session { crane: 0, host: 0 });
             assert!(story.drives_after(&[]), "{direct} {restarts}");
         }
     }

@@ -254,11 +254,11 @@ impl Judge {
 }
 
 impl Open {
-    /// A stop need not yield to a command whose own date is before it.
+    /// A date that is too early counts against its command. But no assignment may undo a later command for a desk.
     fn yields_to(self, other: Self) -> bool {
+        let is_exact = matches!(self.command, Command::Assign { .. }) && other.command.desk().is_some();
         let Given { earliest, latest } = other.given;
-        self.command.rivals(other.command)
-            && self.given.latest < if self.command.is_stop() { earliest } else { latest }
+        self.command.rivals(other.command) && self.given.latest < if is_exact { latest } else { earliest }
     }
 }
 

@@ -12,12 +12,15 @@
 //! | `chance` | long random stories |
 //! | `stories`, `answers`, `edits` | stories that are too long for the search, and too rare for chance |
 
+mod answers;
 mod chance;
 mod clients;
+mod edits;
 mod faults;
 mod judge;
 mod port;
 mod sight;
+mod stories;
 mod takes;
 mod world;
 

@@ -1,16 +1,40 @@
 //! Stories that are too long for the model checker, and too rare for chance.
 
-use super::world::{Action, Fault, World};
+use super::clients::Way;
+use super::faults::Fault;
+use super::judge::Outcome;
+use super::port::{Command, Right};
+use super::world::{Action, World};
 use crate::Mode::{self, Control, Watch};
-use crate::SessionStart::{Afresh, Continued, Taken};
 
-pub const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1, start: Continued };
+pub const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1 };
 
 /// Through hosts, and directly.
 pub const ROUTES: [u8; 2] = [0, 3];
 
 /// A world in which some wires are cut.
 pub struct Story(pub World, pub Vec<Action>);
+
+/// An assignment, or with none a release.
+pub fn for_desk(desk: u16, to: Option<(u16, Mode)>) -> Command {
+    let right = Right::Any;
+    to.map_or(Command::Release { desk, right }, |(crane, mode)| Command::Assign { desk, crane, mode, right })
+}
+
+pub fn give(host: usize, command: Command) -> Action {
+    Action::Give(host, command, Way::Prompt)
+}
+
+impl World {
+    /// How many commands are done.
+    pub fn done(&self) -> usize {
+        self.counts.answers.iter().filter(|it| it.1 == Outcome::Done).count()
+    }
+
+    pub fn step(&mut self, steps: usize) {
+        (0..steps).for_each(|_| self.next_delivery(0).into_iter().for_each(|it| self.act(it)));
+    }
+}
 
 impl Story {
     pub fn cut_from_desk(&mut self, host: usize) {
@@ -28,10 +52,7 @@ impl Story {
     }
 
     pub fn deliver(&mut self) {
-        for _ in 0..200 {
-            let next = self.0.next_delivery(self.1.iter().map(|it| 1 << it.wire()).sum());
-            next.into_iter().for_each(|it| self.0.act(it));
-        }
+        self.0.deliver(self.1.iter().map(|it| 1 << it.wire()).sum());
     }
 
     pub fn fail(&mut self, fault: Fault) {
@@ -40,10 +61,17 @@ impl Story {
 
     /// Returns whether it is confirmed, after all its time.
     pub fn command(&mut self, host: usize, desk: u16, mode: Option<Mode>) -> bool {
-        let (before, to) = (self.0.counts.0.0, mode.map(|it| (0, it)));
-        self.act(Action::Command { host, desk, to, if_free: false, is_held_up: false });
+        let before = self.0.done();
+        self.act(give(host, for_desk(desk, mode.map(|it| (0, it)))));
         self.fail(Fault::TimePasses);
-        self.0.counts.0.0 > before
+        self.0.done() > before
+    }
+
+    /// The second host gets the second crane.
+    pub fn with_two_cranes(direct: u8, is_driven: bool) -> Self {
+        let mut story = Self(World::new(2, (1, direct), is_driven), Vec::new());
+        story.fail(Fault::Session { crane: 1, host: 1 });
+        story
     }
 
     /// Whether the first desk drives once these wires, and then all, have come back.
@@ -83,7 +111,7 @@ fn an_assignment_that_has_failed_at_a_host_which_was_cut_off_ends_no_drive_at_th
             story.fail(TAKEOVER);
             if takes_it_back {
                 story.1.clone_from(&to_desk);
-                story.fail(Fault::Session { crane: 0, host: 0, start: Continued });
+                story.fail(Fault::Session { crane: 0, host: 0 });
             }
             assert!(story.drives_after(&to_desk), "{desk} {mode:?} {takes_it_back}");
         }
@@ -98,7 +126,7 @@ fn a_watcher_that_is_entered_again_replaces_no_later_grant() {
         story.fail(TAKEOVER);
         story.fail(Fault::CraneRestarts(0));
         assert!(story.command(1, 0, Some(Control)));
-        story.fail(Fault::Session { crane: 0, host: 0, start: Continued });
+        story.fail(Fault::Session { crane: 0, host: 0 });
         assert!(story.drives_after(&[]));
     }
 }
@@ -119,13 +147,7 @@ fn the_release_of_a_desk_that_was_just_displaced_waits_for_the_crane() {
     for direct in ROUTES {
         let mut story = Story(World::new(1, (2, direct), true), Vec::new());
         story.cut_from_crane(0);
-        story.act(Action::Command {
-            host: 0,
-            desk: 1,
-            to: Some((0, Control)),
-            if_free: false,
-            is_held_up: false,
-        });
+        story.act(give(0, for_desk(1, Some((0, Control)))));
         assert!(!story.command(0, 0, None));
     }
 }
@@ -133,16 +155,18 @@ fn the_release_of_a_desk_that_was_just_displaced_waits_for_the_crane() {
 #[test]
 fn a_driver_follows_a_takeover_or_a_restart_of_its_host_but_no_plain_take() {
     for direct in ROUTES {
-        let session = |start| Fault::Session { crane: 0, host: 1, start };
+        let take = |keeps_driver| give(1, Command::Take { crane: 0, host: 1, keeps_driver });
         for (fault, drives) in [
-            (session(Continued), true),
-            (Fault::HostRestarts(0), true),
-            (session(Taken), false),
-            (session(Afresh), false),
-            (Fault::CraneRestarts(0), false),
+            (Action::Fault(TAKEOVER), true),
+            (Action::Fault(Fault::HostRestarts(0)), true),
+            (Action::Fault(Fault::HostStops(0)), true),
+            (take(true), true),
+            (take(false), false),
+            (give(0, Command::Free { crane: 0, host: 0 }), false),
+            (Action::Fault(Fault::CraneRestarts(0)), false),
         ] {
             let mut world = World::new(1, (1, direct), true);
-            world.act(Action::Fault(fault));
+            world.act(fault);
             assert_eq!(world.heal(), None);
             assert_eq!(world.drive_of(0).is_some(), drives, "{fault:?}");
             assert!(world.desks[0].is_served(), "{fault:?}");
@@ -155,12 +179,12 @@ fn a_direct_drive_that_has_succeeded_begins_when_its_desk_hears_the_host_again()
     for has_moved in [false, true] {
         let mut story = Story(World::new(1, (1, 1), false), vec![Action::Connect(0)]);
         let to = Some((0, Control));
-        story.act(Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false });
+        story.act(give(0, for_desk(0, to)));
         story.1.clear();
         story.cut_from_desk(0);
         story.fail(Fault::LinkDown { host: 0, desk: 0, at_host: false });
         story.fail(Fault::TimePasses);
-        assert_eq!(story.0.counts.0.0, 1);
+        assert_eq!(story.0.done(), 1);
         if has_moved {
             story.fail(TAKEOVER);
             assert_eq!(story.0.cranes[0].record.driver(), None, "the crane is free");
@@ -176,14 +200,12 @@ fn an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_fo
         for steps in 0..40 {
             let mut world = World::new(1, (1, direct), false);
             let to = Some((0, mode));
-            world.act(Action::Command { host: 0, desk: 0, to, if_free: false, is_held_up: false });
-            for _ in 0..steps {
-                world.next_delivery(0).into_iter().for_each(|it| world.act(it));
-            }
+            world.act(give(0, for_desk(0, to)));
+            world.step(steps);
             world.act(Action::Fault(Fault::LinkDown { host: 0, desk: 0, at_host: false }));
             assert_eq!(world.heal(), None);
             let has_it = world.desks[0].assignment().is_some();
-            assert_eq!(world.counts.0.0 == 1, has_it, "{direct} {mode:?} {steps}");
+            assert_eq!(world.done() == 1, has_it, "{direct} {mode:?} {steps}");
         }
     }
 }
@@ -192,8 +214,7 @@ fn an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_fo
 fn a_driver_hears_that_its_crane_is_released_although_their_hosts_session_ends_at_once() {
     for direct in ROUTES {
         let mut story = Story(World::new(1, (1, direct), true), Vec::new());
-        story.cut_from_crane(0);
-        story.0.release_crane(0, 0);
+        story.act(give(0, Command::Free { crane: 0, host: 0 }));
         story.fail(Fault::TimePasses);
         assert_eq!(story.0.desks[0].assignment().map(|it| it.mode), Some(Watch));
     }
@@ -204,7 +225,7 @@ fn a_driver_hears_that_its_crane_is_released_although_their_hosts_session_ends_a
 fn a_desk_that_connects_after_its_command_has_failed_displaces_nobody() {
     let mut story = Story(World::new(1, (2, 3), true), vec![Action::Connect(1)]);
     let to = Some((0, Control));
-    story.act(Action::Command { host: 0, desk: 1, to, if_free: false, is_held_up: false });
+    story.act(give(0, for_desk(1, to)));
     story.cut_from_crane(0);
     story.1.push(Action::ToDesk(0, 1));
     story.fail(Fault::TimePasses);
@@ -214,22 +235,20 @@ fn a_desk_that_connects_after_its_command_has_failed_displaces_nobody() {
 /// The second host hears the desk, and has nothing to do with the crane that stands still.
 #[test]
 fn a_release_waits_for_a_former_crane_until_its_word_or_the_deadline() {
-    let command =
-        |host, to| Action::Command { host, desk: 0, to, if_free: false, is_held_up: false };
+    let command = |host, to| give(host, for_desk(0, to));
     let restart = Action::Fault(Fault::DeskRestarts(0));
     for direct in ROUTES {
         for end in [command(1, Some((1, Control))), command(1, Some((1, Watch))), restart] {
             for is_still in [true, false] {
-                let mut story = Story(World::new(2, (1, direct), true), Vec::new());
-                story.fail(Fault::Session { crane: 1, host: 1, start: Taken });
+                let mut story = Story::with_two_cranes(direct, true);
                 if is_still {
                     story.cut_from_crane(0);
                 }
                 story.act(end);
-                let before = story.0.counts.0.0;
+                let before = story.0.done();
                 story.act(command(1, None));
                 let has_word = !is_still && end != restart;
-                assert_eq!(story.0.counts.0.0 > before, has_word, "{direct} {end:?} {is_still}");
+                assert_eq!(story.0.done() > before, has_word, "{direct} {end:?} {is_still}");
                 story.fail(Fault::TimePasses);
                 assert!(story.command(1, 0, None), "the deadline has passed");
                 assert!(!story.drives_after(&[]));
