@@ -292,9 +292,11 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     fn obey_release(&mut self, host: H, release: Release, given_by: Time) {
-        let has_nothing = self.assignment().is_none() && self.reservation.is_none_or(|it| it.is_void);
+        let has_nothing =
+            self.assignment().is_none() && self.reservation.is_none_or(|it| it.is_void);
         let link = self.link(host);
-        if link.released < release.number && (has_nothing || release.revision == Some(link.revision))
+        if link.released < release.number
+            && (has_nothing || release.revision == Some(link.revision))
         {
             link.released = release.number;
             self.give_up(Cause::Released);

@@ -170,13 +170,7 @@ impl Record {
         })
     }
 
-    fn carry_out(
-        &mut self,
-        now: Time,
-        console: Console,
-        request: &Request,
-        question: &Question,
-    ) {
+    fn carry_out(&mut self, now: Time, console: Console, request: &Request, question: &Question) {
         let &Request { verb, desk, grant, age } = request;
         if matches!(verb, Verb::Watch | Verb::Control | Verb::Offer) {
             self.desks.insert(desk, grant);

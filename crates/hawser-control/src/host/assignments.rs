@@ -93,7 +93,8 @@ impl Host {
         match verdict {
             Ok(()) if now <= command.start_by => {
                 let waiting = &mut self.desk(number).waiting;
-                let place = waiting.partition_point(|it| it.1.given.earliest <= command.given.earliest);
+                let place =
+                    waiting.partition_point(|it| it.1.given.earliest <= command.given.earliest);
                 waiting.insert(place, (id, command));
                 self.follow(now, number);
             }
@@ -182,7 +183,11 @@ impl Host {
     }
 
     /// Refuses those of the turn's commands that fail this check. It ends with the last.
-    pub(super) fn sift(&mut self, number: u16, check: impl Fn(&Self, &Assign) -> Result<(), Refusal>) {
+    pub(super) fn sift(
+        &mut self,
+        number: u16,
+        check: impl Fn(&Self, &Assign) -> Result<(), Refusal>,
+    ) {
         let Some(mut turn) = self.desk(number).turn.take() else { return };
         turn.commands.retain(|(id, command)| {
             check(self, command).inspect_err(|&it| self.answer(*id, Err(it.into()))).is_ok()
@@ -198,7 +203,9 @@ impl Host {
         let has_crane = self.cranes.get(&turn.wish().crane).is_some_and(|it| it.run.is_some());
         let is_late = now >= turn.until();
         let failure = match turn.stage {
-            Stage::Committed(commit, progress) => return self.settle(now, number, commit, progress),
+            Stage::Committed(commit, progress) => {
+                return self.settle(now, number, commit, progress);
+            }
             Stage::Asked(_, Some(cause)) if is_late => Failure::Unknown(cause),
             Stage::Asked(..) if now >= turn.fails_at => Failure::Unknown(Cause::Unconfirmed),
             Stage::Asked(..) if !has_crane => return self.void_turn(number, Cause::CraneGone),
@@ -230,7 +237,10 @@ impl Host {
         let verdict = self.name_revision(number, &mut condition, terms);
         self.turn(number).condition = condition;
         if let Err(refusal) = verdict {
-            self.sift(number, |_, it| if it.given.earliest > terms.0 { Ok(()) } else { Err(refusal) });
+            self.sift(
+                number,
+                |_, it| if it.given.earliest > terms.0 { Ok(()) } else { Err(refusal) },
+            );
             self.follow_turn(now, number);
         }
     }
@@ -274,7 +284,8 @@ impl Host {
     pub(super) fn void_turn(&mut self, number: u16, cause: Cause) {
         match self.desk(number).turn.as_mut().map(|it| &mut it.stage) {
             Some(Stage::Reserving | Stage::Reserved) => {
-                let refusal = if cause.is_command() { Refusal::TooOld } else { Refusal::DeskUnheard };
+                let refusal =
+                    if cause.is_command() { Refusal::TooOld } else { Refusal::DeskUnheard };
                 self.finish(number, Err(refusal.into()));
             }
             Some(Stage::Asked(_, void)) => _ = void.get_or_insert(cause),
@@ -304,7 +315,9 @@ impl Host {
 
     /// The one among them whose [key](Assign::key) the crane waits for.
     pub fn connecting(&self, number: u16) -> Option<CommandId> {
-        self.assigning(number).next().filter(|_| self.service(number).is_some_and(|it| !it.is_confirmed))
+        self.assigning(number)
+            .next()
+            .filter(|_| self.service(number).is_some_and(|it| !it.is_confirmed))
     }
 
     pub(super) fn turn(&mut self, number: u16) -> &mut Turn {

@@ -22,7 +22,13 @@ impl Host {
     }
 
     /// Adds the assignments whose desks are reserved. One that gives control is the last, since the next must see its effect.
-    pub(super) fn add_commits(&mut self, now: Time, crane: u16, taken_by: Time, question: &mut Question) {
+    pub(super) fn add_commits(
+        &mut self,
+        now: Time,
+        crane: u16,
+        taken_by: Time,
+        question: &mut Question,
+    ) {
         let mut has_room = true;
         for desk in std::mem::take(&mut self.crane(crane).reserved) {
             let is_its = |it: &&Turn| it.stage == Stage::Reserved && it.wish().crane == crane;
@@ -30,7 +36,10 @@ impl Host {
             let Some(mode) = turn.filter(|it| now < it.until()).map(|it| it.wish().mode) else {
                 continue;
             };
-            if !has_room || question.requests.len() == MAX_REQUESTS || self.needs_answer(crane, desk) {
+            if !has_room
+                || question.requests.len() == MAX_REQUESTS
+                || self.needs_answer(crane, desk)
+            {
                 self.crane(crane).reserved.push(desk);
                 continue;
             }
@@ -65,9 +74,11 @@ impl Host {
     fn add_commit(&mut self, now: Time, number: u16, question: &mut Question) {
         let desk = &self.desks[&number];
         let turn = desk.turn.as_ref().expect("it is reserved");
-        let (&Assign { crane, mode, key, .. }, given, until) = (turn.wish(), turn.given(), turn.until());
-        let is_same =
-            |it: &&Service| it.is_confirmed && it.is_listed && self.is_wished(turn.wish(), &it.assignment);
+        let (&Assign { crane, mode, key, .. }, given, until) =
+            (turn.wish(), turn.given(), turn.until());
+        let is_same = |it: &&Service| {
+            it.is_confirmed && it.is_listed && self.is_wished(turn.wish(), &it.assignment)
+        };
         let repeated = desk.service.as_ref().filter(is_same).map(|it| it.assignment.grant);
         let direct = desk.distance.zip(desk.direct).filter(|_| mode == Mode::Control);
         let verb = match (repeated, mode, direct) {
@@ -91,7 +102,12 @@ impl Host {
             own.granted = own.granted.later(given);
         }
         own.terms = question.terms;
-        own.asked.get_or_insert_default().push(Queued { verb, desk: number, grant, is_of_driver: false });
+        own.asked.get_or_insert_default().push(Queued {
+            verb,
+            desk: number,
+            grant,
+            is_of_driver: false,
+        });
         if verb == Verb::Control {
             self.open_epochs(crane, number);
         }
@@ -178,7 +194,9 @@ impl Host {
         let former = former.filter(|it| self.has_crane_of(it)).map(|it| (it.crane, it.grant));
         let mut progress = Progress::default();
         match former {
-            Some(former) if former.0 == crane => self.desk(number).note_end(former, Cause::Displaced, true),
+            Some(former) if former.0 == crane => {
+                self.desk(number).note_end(former, Cause::Displaced, true)
+            }
             former => progress.former = former,
         }
         self.turn(number).stage = Stage::Committed(commit, progress);
@@ -189,13 +207,23 @@ impl Host {
     }
 
     /// The crane has answered a repeat. It has counted that as a new command if it `is_done`.
-    pub(super) fn handle_repeat(&mut self, number: u16, Queued { desk, grant, .. }: Queued, is_done: bool) {
+    pub(super) fn handle_repeat(
+        &mut self,
+        number: u16,
+        Queued { desk, grant, .. }: Queued,
+        is_done: bool,
+    ) {
         let crane = self.crane(number);
-        if is_done && crane.is_driven_by(grant) && let Some(outbid) = crane.offered.take() {
+        if is_done
+            && crane.is_driven_by(grant)
+            && let Some(outbid) = crane.offered.take()
+        {
             self.end_drive(outbid, Cause::Displaced);
         }
         let Some(turn) = &self.desks[&desk].turn else { return };
-        let holds = self.assignment(desk).is_some_and(|it| it.grant == grant && self.is_wished(turn.wish(), it));
+        let holds = self
+            .assignment(desk)
+            .is_some_and(|it| it.grant == grant && self.is_wished(turn.wish(), it));
         match turn.stage {
             Stage::Asked(commit, void) if commit.grant == grant => match void {
                 None if is_done && holds => {

@@ -196,7 +196,8 @@ impl Host {
             let fits = asked.len() < MAX_REQUESTS && crane.may_ask(&request);
             if fits { &mut asked } else { &mut crane.queued }.push(request);
         }
-        let request = |&Queued { verb, desk, grant, .. }| Request { verb, desk, grant, age: TimeDelta::ZERO };
+        let request =
+            |&Queued { verb, desk, grant, .. }| Request { verb, desk, grant, age: TimeDelta::ZERO };
         self.last_question += 1;
         let requests = asked.iter().map(request).collect();
         let mut question = Question { number: self.last_question, requests, ..Question::default() };
@@ -214,7 +215,8 @@ impl Host {
         let asked = crane.asked.take().unwrap_or_default();
         (crane.key, crane.has_news, crane.answered) =
             (answer.key, answer.changes > 0, answer.number);
-        let (is_first, bound) = (crane.run.replace(answer.run).is_none(), latest_of(now, answer.age));
+        let (is_first, bound) =
+            (crane.run.replace(answer.run).is_none(), latest_of(now, answer.age));
         crane.inherited_by = if is_first { bound } else { bound.min(crane.inherited_by) };
         if is_first {
             return self.read_record(now, number, answer);

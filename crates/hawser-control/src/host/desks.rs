@@ -140,8 +140,7 @@ impl Desk {
     }
 
     fn new_terms(&self, stay: Option<(Grant, Stay)>) -> Terms {
-        let repeat =
-            self.turn.as_ref().filter(|it| it.committed().is_some_and(|it| it.is_repeat));
+        let repeat = self.turn.as_ref().filter(|it| it.committed().is_some_and(|it| it.is_repeat));
         let service = self.service.as_ref().and_then(|it| {
             let operator = repeat.map_or(&it.assignment.operator, |it| &it.wish().operator).clone();
             Some(note::Service {
@@ -153,7 +152,8 @@ impl Desk {
                 cause: if repeat.is_some() { Cause::Assigned } else { it.cause },
             })
         });
-        let turn = self.turn.as_ref().map(|it| it.note(service.as_ref().map(|it| it.assignment.grant)));
+        let turn =
+            self.turn.as_ref().map(|it| it.note(service.as_ref().map(|it| it.assignment.grant)));
         let ended = self.ended.iter().filter(|it| it.at_crane);
         let ended = ended.map(|&Ended { grant, cause, .. }| note::Ended { grant, cause }).collect();
         Terms { turn, release: self.release_note(), service, ended, stay }

@@ -129,12 +129,20 @@ impl Host {
             let verdict = match release {
                 Pending { is_obeyed: true, .. } => Ok(()),
                 Pending { is_overtaken: true, .. } => Err(Refusal::TooOld),
-                _ => self.name_revision(number, &mut release.condition, (given.earliest, may_end_drive)),
+                _ => self.name_revision(
+                    number,
+                    &mut release.condition,
+                    (given.earliest, may_end_drive),
+                ),
             };
             self.desk(number).releases[index] = release;
-            if let Some(refusal) = verdict.err().filter(|&it| has_crane || it == Refusal::Controls) {
-                let failure =
-                    if release.has_acted { Failure::Unknown(Cause::Displaced) } else { refusal.into() };
+            if let Some(refusal) = verdict.err().filter(|&it| has_crane || it == Refusal::Controls)
+            {
+                let failure = if release.has_acted {
+                    Failure::Unknown(Cause::Displaced)
+                } else {
+                    refusal.into()
+                };
                 release.caller.into_iter().for_each(|it| self.answer(it.0, Err(failure)));
                 self.desk(number).releases.remove(index);
             }
@@ -149,7 +157,9 @@ impl Host {
             let Some((id, fails_at)) = release.caller else { continue };
             let outcome = self.outcome_of(number, &release);
             let is_over = now.is_some_and(|it| it >= fails_at);
-            if let Some(outcome) = outcome.or_else(|| is_over.then(|| self.last_outcome_of(number, &release))) {
+            if let Some(outcome) =
+                outcome.or_else(|| is_over.then(|| self.last_outcome_of(number, &release)))
+            {
                 self.desk(number).releases[index].caller = None;
                 self.answer(id, outcome);
             }
@@ -174,7 +184,13 @@ impl Host {
         let desk = &self.desks[&number];
         let ends_a_drive = || self.ends(number).any(|it| it.is_of_driver);
         match desk.claim_since(0).filter(|_| release.is_obeyed).map(|it| &it.holding) {
-            _ if desk.turn.as_ref().is_some_and(|it| matches!(it.stage, Stage::Asked(_, Some(_)))) => None,
+            _ if desk
+                .turn
+                .as_ref()
+                .is_some_and(|it| matches!(it.stage, Stage::Asked(_, Some(_)))) =>
+            {
+                None
+            }
             Some(it) if it.assignment.is_some() => Some(Err(Failure::Unknown(Cause::Displaced))),
             Some(it) if it.leaving.is_none() && !it.is_unsettled && !ends_a_drive() => Some(Ok(())),
             _ if self.ends(number).next().is_some() => None,
@@ -195,7 +211,8 @@ impl Host {
     fn last_outcome_of(&self, number: u16, release: &Pending) -> Result<(), Failure> {
         let desk = &self.desks[&number];
         let is_there = desk.is_heard || desk.is_expected;
-        let has_witnessed = || self.silent_witnesses(number, release).is_some_and(|it| it.is_empty());
+        let has_witnessed =
+            || self.silent_witnesses(number, release).is_some_and(|it| it.is_empty());
         if (is_there && release.is_obeyed) || self.ends(number).next().is_some() {
             Err(Failure::Unknown(Cause::Unconfirmed))
         } else if self.is_unaware(number) && has_witnessed() {
@@ -262,7 +279,9 @@ impl Host {
         let can_tell = !cranes.is_empty()
             && cranes.iter().all(has_session)
             && desk.claim.iter().all(|it| it.rival.is_none());
-        cranes.retain(|it| self.cranes.get(it).is_some_and(|it| it.answered <= release.last_question));
+        cranes.retain(|it| {
+            self.cranes.get(it).is_some_and(|it| it.answered <= release.last_question)
+        });
         (can_tell && desk.named().all(is_over) && self.driven_by(number).is_empty())
             .then_some(cranes)
     }

@@ -164,14 +164,18 @@ impl Host {
         {
             self.effects.extend(service.drives.then_some(Effect::Obey { crane, desk }));
             (service.step, service.began) = (Step::Desk, Some(own.ticket + 1));
-            (service.is_confirmed, own.offered_at) = (service.is_confirmed || !is_direct, own.ticket + 1);
+            (service.is_confirmed, own.offered_at) =
+                (service.is_confirmed || !is_direct, own.ticket + 1);
         }
         let claim = own.claim.as_ref().filter(|it| it.is_here && Some(it.seen) >= service.began);
         if service.step == Step::Desk && claim.is_some() {
             self.effects.extend((!is_direct).then_some(Effect::Show { desk, crane }));
             service.step = if is_direct { Step::Streams } else { Step::Shown };
         }
-        if service.step == Step::Streams && service.is_confirmed && claim.is_some_and(|it| it.is_ready) {
+        if service.step == Step::Streams
+            && service.is_confirmed
+            && claim.is_some_and(|it| it.is_ready)
+        {
             service.step = Step::Done;
             let (assignment, cause) = (Some(service.assignment.clone()), service.cause);
             self.effects.push_back(Effect::Changed { desk, assignment, cause, is_new: true });

@@ -155,8 +155,7 @@ impl Answer {
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         write_varint(self.number, out);
         out.extend(self.run.to_be_bytes());
-        let has =
-            [self.driver.is_some(), self.was_late, self.direct.is_some(), self.key.is_some()];
+        let has = [self.driver.is_some(), self.was_late, self.direct.is_some(), self.key.is_some()];
         out.extend([self.listed, self.changes, flags(has)]);
         if let Some((desk, grant)) = self.driver {
             out.extend(desk.to_be_bytes());

@@ -91,11 +91,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         StreamFrame::Question(Box::new(Question {
             number: 300,
             until: Some(Time::default() + TICK),
-            terms: Some(DriveTerms {
-                key: crate::PublicKey([3; 32]),
-                version: 5,
-                distance: TICK,
-            }),
+            terms: Some(DriveTerms { key: crate::PublicKey([3; 32]), version: 5, distance: TICK }),
             requests: [Verb::Offer, Verb::End]
                 .map(|verb| Request { verb, desk: 12, grant: u64::MAX, age: TICK })
                 .into_iter()
