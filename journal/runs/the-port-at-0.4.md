@@ -9,6 +9,8 @@
 4. **1,024 have failed.** But [the table of where the time goes](where-the-time-goes.md) is asked for at full size. Does anything give way with 4,000 cranes on 127 machines that does not with 1,024? And do 1,024 pass on the steadiest 34 of those?
 5. **Which role raises `overloaded` on a machine with room, and what do the clean misses follow?** It does not show on one machine, whose hypervisor takes nothing. Nine machines are the fewest with the port's layout. They keep the ends' logs, and each thread's wait for a core.
 6. **With 32 cranes on a machine, the ends' threads wait for a core as long as they run. Do 1,000 pass with 16 or 20?** They need 65 or 52 machines, chosen from 80. If they do, 4,000 follow on the most that we can borrow, which is 256. The same machines then play full-size messages, as far as their network allows.
+7. **How long does each phase keep 4,000 cranes under 99.9%, where does each role's time go, and what did the speed work change?** No run has kept that, and one machine is full below 500 cranes. Eleven machines try the scripts.
+   Then 202 are the fewest with 20 cranes on each, once before that work and once after. The second time, the steadiest of them play smaller ports, to find the largest that passes three times in a row.
 
 ## The port
 
