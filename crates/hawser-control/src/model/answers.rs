@@ -28,7 +28,7 @@ impl Story {
     ) -> Option<Result<(), Failure>> {
         let [earliest, latest] = ages.map(|it| self.0.now - TimeDelta::from_millis(it));
         let place = self.0.send(host, for_desk(0, to), Given { earliest, latest });
- self.0.arrive(place);
+        self.0.arrive(place);
         self.0.conclude();
         self.deliver();
         self.0.counts.last
@@ -163,7 +163,8 @@ fn an_assignment_that_is_given_again_while_it_is_under_way_counts_from_the_secon
 fn an_old_assignment_gets_no_crane_that_a_later_one_has_had_although_that_is_free() {
     for direct in ROUTES {
         let mut story = Story(World::new(1, (2, direct), false), Vec::new());
-        let if_free = |desk| Command::Assign { desk, crane: 0, mode: Control, right: Right::IfFree };
+        let if_free =
+            |desk| Command::Assign { desk, crane: 0, mode: Control, right: Right::IfFree };
         story.1.push(Action::Arrive(0));
         story.act(Action::Give(0, if_free(0), Way::HeldUp));
         story.act(give(0, if_free(1)));
@@ -247,8 +248,7 @@ fn an_assignment_that_is_given_again_at_any_step_is_confirmed_each_time() {
         for steps in 0..40 {
             let mut world = World::new(1, (1, direct), false);
             let to = Some((0, Control));
-            let command =
-                give(0, for_desk(0, to));
+            let command = give(0, for_desk(0, to));
             (0..2).for_each(|_| world.act(command));
             world.step(steps);
             world.act(command);

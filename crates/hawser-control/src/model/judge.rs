@@ -82,9 +82,10 @@ struct Open {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Reading {
     port: Port,
-    /// A bit for each open command: it has acted, in whole or in part; in whole; an earlier rival has acted after that;
-    /// the drive that it has begun goes on.
+    /// A bit for each open command: it has had some effect; it has done more than a pause; it has acted in whole; an earlier
+    /// rival has acted after that; the drive that it has begun goes on.
     begun: u8,
+    spent: u8,
     acted: u8,
     undone: u8,
     drives: u8,
@@ -189,6 +190,8 @@ impl Judge {
     }
 
     fn compare(&mut self, sight: Sight, gaps: Drives) {
+        let has_two = |crane| ((sight.drives | sight.trails) & of_crane(crane)).count_ones() > 1;
+        self.demand(!(0..MOST_CRANES as u16).any(has_two), "a crane obeys two desks");
         self.keep("a crane obeys a host that no command has given it", |it| {
             it.port.hosts == sight.hosts
         });
@@ -256,9 +259,11 @@ impl Judge {
 impl Open {
     /// A date that is too early counts against its command. But no assignment may undo a later command for a desk.
     fn yields_to(self, other: Self) -> bool {
-        let is_exact = matches!(self.command, Command::Assign { .. }) && other.command.desk().is_some();
+        let is_exact =
+            matches!(self.command, Command::Assign { .. }) && other.command.desk().is_some();
         let Given { earliest, latest } = other.given;
-        self.command.rivals(other.command) && self.given.latest < if is_exact { latest } else { earliest }
+        self.command.rivals(other.command)
+            && self.given.latest < if is_exact { latest } else { earliest }
     }
 }
 
@@ -271,7 +276,7 @@ impl Reading {
         let (own, bit, before) = (open[place]?, 1 << place, self);
         // A console stops its crane's driver before the crane hears of the release.
         let may_go_on = part.is_none() && matches!(own.command, Command::Free { .. });
-        if self.acted & bit != 0 || (self.begun & bit != 0 && !may_go_on) {
+        if self.acted & bit != 0 || (self.spent & bit != 0 && !may_go_on) {
             return None;
         }
         match part {
@@ -293,6 +298,7 @@ impl Reading {
             }
         }
         self.begun |= bit;
+        self.spent |= if matches!(part, Some(Part::Pause)) { 0 } else { bit };
         self.drives |= if self.port.drives() & !before.port.drives() != 0 { bit } else { 0 };
         self.follow(before.port.drives(), open);
         Some(self)
@@ -303,7 +309,7 @@ impl Reading {
         whole.obey(command).filter(|_| whole != self.port)?;
         match (command, part) {
             (_, Part::Pause) => self.unseen |= self.port.drives() & !whole.drives(),
-(
+            (
                 Command::Assign { crane, mode: Mode::Control, .. } | Command::Free { crane, .. },
                 Part::Displace,
             ) => self.port.end_drive(crane),
@@ -387,7 +393,9 @@ impl Reading {
     }
 
     fn forget(&mut self, place: usize) {
-        for bits in [&mut self.begun, &mut self.acted, &mut self.undone, &mut self.drives] {
+        for bits in
+            [&mut self.begun, &mut self.spent, &mut self.acted, &mut self.undone, &mut self.drives]
+        {
             *bits &= !(1 << place);
         }
         self.rules_out[place] = 0;

@@ -9,6 +9,7 @@
 //! | `clients`, `faults` | what can be commanded, and what can go wrong |
 //! | `sight` | what can be seen of all that from outside |
 //! | `port`, `judge` | what commands mean, and whether one order of them explains what was seen |
+//! | `lies` | stories that the judge must reject |
 //! | `chance` | long random stories |
 //! | `stories`, `answers`, `edits` | stories that are too long for the search, and too rare for chance |
 
@@ -18,6 +19,7 @@ mod clients;
 mod edits;
 mod faults;
 mod judge;
+mod lies;
 mod port;
 mod sight;
 mod stories;
@@ -26,9 +28,11 @@ mod world;
 
 use stateright::{Checker, Model, Property};
 
+use self::clients::Way;
 use self::world::{Action, World};
 
-/// So many commands, faults and stalls come, each at any time. Otherwise the wires take turns.
+/// So many commands, faults and stalls come, each at any time. Otherwise the wires take turns, and a request that is held
+/// up comes at any time.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Bounds {
     commands: u8,
@@ -86,6 +90,16 @@ impl Model for Search {
                     u8::from(matches!(action, Action::Give(..) | Action::Retry(_)));
                 next.left.faults -= u8::from(matches!(action, Action::Fault(_)));
                 next.world.act(action);
+                next.world.counts = Default::default();
+                if let Action::Give(_, _, Way::HeldUp) = action {
+                    next.stalled |= next
+                        .world
+                        .clients
+                        .held_up()
+                        .map(|it| 1 << Action::Arrive(it).wire())
+                        .sum::<u64>();
+                }
+                next.world.clients.last.take_if(|_| next.left.commands == 0);
             }
         }
         Some(next)
@@ -112,7 +126,7 @@ fn check(world: World, [commands, faults, stalls]: [u8; 3]) {
 
 #[test]
 fn a_drive_holds_through_any_fault_and_any_command() {
-    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 0]));
+    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 1]));
 }
 
 #[test]
@@ -126,10 +140,49 @@ fn a_first_assignment_holds_through_any_fault() {
 }
 
 #[test]
+fn a_drive_holds_through_any_two_commands() {
+    [0, 3].into_iter().for_each(|direct| check(World::new(1, (2, direct), true), [2, 0, 0]));
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn larger_bounds_hold() {
     (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 1]));
     for bounds in [[1, 1, 2], [1, 2, 0], [2, 1, 0]] {
         (0..2).for_each(|direct| check(World::new(1, (1, direct), true), bounds));
+    }
+}
+
+/// All three are given before any arrives. They arrive in each order, and so many deliveries apart.
+#[test]
+fn any_three_commands_at_once_hold() {
+    const GAPS: [usize; 3] = [0, 6, 100];
+    const ORDERS: [[usize; 3]; 6] =
+        [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for direct in [0, 3] {
+        let (start, mut all) = (World::new(1, (2, direct), true), Vec::new());
+        start.commands(false, &mut all);
+        all.retain(|it| matches!(it, Action::Give(_, _, Way::HeldUp)));
+        let count = all.len() as u64;
+        chance::for_each(count.pow(3), |number| {
+            let three = [1, count, count * count].map(|it| all[(number / it % count) as usize]);
+            let mut given = start.clone();
+            three.iter().for_each(|&it| given.act(it));
+            for (order, gap) in ORDERS.into_iter().flat_map(|it| GAPS.map(|gap| (it, gap))) {
+                let mut world = given.clone();
+                for place in order {
+                    world.act(Action::Arrive(place));
+                    let held_up =
+                        world.clients.held_up().map(|it| 1 << Action::Arrive(it).wire()).sum();
+                    (0..gap)
+                        .all(|_| world.next_delivery(held_up).map(|it| world.act(it)).is_some());
+                }
+                assert_eq!(
+                    world.heal(),
+                    None,
+                    "{direct}: {three:?} in the order {order:?}, {gap} apart"
+                );
+            }
+        });
     }
 }

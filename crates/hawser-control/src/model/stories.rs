@@ -5,6 +5,7 @@ use super::faults::Fault;
 use super::judge::Outcome;
 use super::port::{Command, Right};
 use super::world::{Action, World};
+use crate::Failure;
 use crate::Mode::{self, Control, Watch};
 
 pub const TAKEOVER: Fault = Fault::Session { crane: 0, host: 1 };
@@ -18,7 +19,12 @@ pub struct Story(pub World, pub Vec<Action>);
 /// An assignment, or with none a release.
 pub fn for_desk(desk: u16, to: Option<(u16, Mode)>) -> Command {
     let right = Right::Any;
-    to.map_or(Command::Release { desk, right }, |(crane, mode)| Command::Assign { desk, crane, mode, right })
+    to.map_or(Command::Release { desk, right }, |(crane, mode)| Command::Assign {
+        desk,
+        crane,
+        mode,
+        right,
+    })
 }
 
 pub fn give(host: usize, command: Command) -> Action {
@@ -175,7 +181,7 @@ fn a_driver_follows_a_takeover_or_a_restart_of_its_host_but_no_plain_take() {
 }
 
 #[test]
-fn a_direct_drive_that_has_succeeded_begins_when_its_desk_hears_the_host_again() {
+fn a_direct_drive_is_not_done_before_its_desk_has_said_that_it_may_keep_it() {
     for has_moved in [false, true] {
         let mut story = Story(World::new(1, (1, 1), false), vec![Action::Connect(0)]);
         let to = Some((0, Control));
@@ -184,12 +190,12 @@ fn a_direct_drive_that_has_succeeded_begins_when_its_desk_hears_the_host_again()
         story.cut_from_desk(0);
         story.fail(Fault::LinkDown { host: 0, desk: 0, at_host: false });
         story.fail(Fault::TimePasses);
-        assert_eq!(story.0.done(), 1);
+        assert_eq!(story.0.counts.last, Some(Err(Failure::InDoubt)));
         if has_moved {
             story.fail(TAKEOVER);
             assert_eq!(story.0.cranes[0].record.driver(), None, "the crane is free");
         }
-        assert_eq!(story.drives_after(&[]), !has_moved);
+        assert!(!story.drives_after(&[]));
     }
 }
 
