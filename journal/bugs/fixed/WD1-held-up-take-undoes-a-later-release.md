@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That fix is undone, since VH3 only stops a crane.
 
-**Cost.** [VH3](../limits/VH3-queued-release-undoes-a-later-take.md) is a limit.
+**Cost.** [VH3](VH3-queued-release-undoes-a-later-take.md) stayed open until every take had a date.
 
 **Test.** `a_take_with_no_date_that_has_waited_undoes_no_later_release`. It fails if a queued take counts as given when it connected.

@@ -12,4 +12,6 @@ In each case a host holds the same bytes as on a harmless day, and the two need 
 | [VH5](../fixed/VH5-current-file-does-not-start.md) | A spare is given another machine's file from before a retirement | it does not start |
 | [RS1](../fixed/RS1-older-copy-lets-a-stolen-crane-back.md) | A host with no record takes the files of a restored output | it may admit a retired key |
 
+Compare-and-set changes none of them. A crane's revision is in its memory, so a boot loses it, and its disk cannot show whether a saved take has acted. Each of the first three is a release whose outcome was unknown, and the crane no longer knows the later take.
+
 The manual lists [the stops](../../../docs/limits.md#commands-that-err-towards-a-stop) and [the key](../../../docs/limits.md#security).

@@ -16,6 +16,8 @@ So the upgraded console and the crane find the same whether or not there was a t
 | drop the release if another program has run the file | it loses the release where no take was given, even if that program never reached the crane |
 | begin a term whenever a console resumes with none | it loses the release where the old program only resumed, and does nothing for a release with no term |
 
+Compare-and-set does not change that. It orders the commands that reach the crane, and this take never does.
+
 The crane stops, which is the safe one of the two errors. A take before the way back, or after the next upgrade, mends it. A confirmed release is not affected, since the take after it begins a term.
 
 [The manual](../../../docs/limits.md#commands-that-err-towards-a-stop) lists it.

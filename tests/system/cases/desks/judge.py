@@ -10,8 +10,9 @@ from cases.desks.terminal import DEADLINE, STREAMS, number
 from rig.record import Note, Record, of
 from rig.verdict import Finding
 
+MAY_HOLD = {None, "no_answer", "unavailable"}
 # After any other error, nothing has changed.
-MAY_HAVE_ACTED = {None, "unconfirmed", "overtaken", "no_answer"}
+MAY_HAVE_ACTED = {*MAY_HOLD, "unconfirmed", "overtaken"}
 UNORDERED = {index for index, (_, delivery) in enumerate(STREAMS.values()) if delivery == "unordered"}
 
 
@@ -99,7 +100,7 @@ class Rights:
         for grant in of(self.about[desk], "change", crane=crane):
             if grant["error"] not in MAY_HAVE_ACTED or (controls and grant["mode"] != "control"):
                 continue
-            last_send = math.inf if grant["error"] in (None, "no_answer") else grant["t"]
+            last_send = math.inf if grant["error"] in MAY_HOLD else grant["t"]
             last = math.inf
             for it in self.about[desk] + (self.about[crane] if controls else []):
                 if it["kind"] == "exit":

@@ -8,6 +8,7 @@ order of events, and a slow machine makes none of them fail, but for that of tak
 import math
 from collections.abc import Iterator
 
+from cases.desks.judge import MAY_HAVE_ACTED as MAY_HAVE_ASSIGNED
 from cases.desks.judge import Rights
 from cases.desks.terminal import HOSTS
 from rig.record import Note, Record, of
@@ -152,7 +153,7 @@ class Crane:
         elif all(
             ends < message["t"]
             for it, ends in zip(self.grants, self.drive_ends)
-            if it["desk"] == sender and it["began"] <= sent_by and it["error"] in {*MAY_HAVE_ACTED, "overtaken"}
+            if it["desk"] == sender and it["began"] <= sent_by and it["error"] in MAY_HAVE_ASSIGNED
         ):
             yield "assignment-ends", message["t"], str(message)
 

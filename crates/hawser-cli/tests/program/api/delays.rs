@@ -10,8 +10,8 @@ use hawser_testkit::eventually;
 use rustix::process::Signal;
 
 use super::desks::{HOST, Terminal, write_files};
-use super::{as_client, pause};
-use crate::fixture::{Program, Service};
+use super::{as_client, pause, socket_name};
+use crate::fixture::{Program, Service, output};
 
 const DESK: &str = "/v1/desks/desk-0001";
 const TOO_LONG: Duration = Duration::from_millis(2_100);
@@ -310,4 +310,28 @@ fn a_take_that_has_waited_undoes_no_later_release() {
     terminal.host.signal(Signal::CONT);
     let answers = [take, release].map(answer_to);
     assert_eq!(crane_state(&terminal), "released", "{answers:?}");
+}
+
+#[test]
+fn a_take_or_a_cranes_release_that_is_delayed_ends_no_later_drive() {
+    let Some(terminal) = terminal_with_crane() else { return };
+    let south = start_spare(&terminal);
+    let list = format!("desk list desk-0001 --pid {}", south.pid());
+    eventually("it has started", || {
+        terminal.port.0.command(&list).output().unwrap().status.success()
+    });
+    for (service, action) in [(&south, "take"), (&terminal.host, "release")] {
+        let ask = |path: &str, more: &[&str]| {
+            let mut curl = Command::new("curl");
+            curl.args(["-s", "--noproxy", "*", "--abstract-unix-socket", &socket_name(service)]);
+            let answer = output(curl.arg(format!("http://localhost{path}")).args(more));
+            serde_json::from_str::<serde_json::Value>(&answer).unwrap()
+        };
+        let body = serde_json::json!({ "listed_at": ask("/v1/cranes?limit=0", &[])["listed_at"] });
+        thread::sleep(Duration::from_millis(200));
+        terminal.assign(1, "control");
+        let answer = ask(&format!("{CRANE}/{action}"), &["-d", &body.to_string()]);
+        assert!(answer["error"].is_string(), "{action}: {answer}");
+        assert_eq!(terminal.modes(), "control - -", "{action}: {answer}");
+    }
 }
