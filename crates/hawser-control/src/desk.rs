@@ -206,10 +206,7 @@ impl<H: Copy + Ord> Desk<H> {
         link.seen = offer.seen;
         let terms = &offer.terms;
         let given_by = |ns: u64| now - TimeDelta::from_nanos(offer.at_ns.saturating_sub(ns));
-        let turn = terms.turn.map(|it| it.number);
-        self.end_reservation_if(|it| {
-            now >= it.until || (it.host == Some(host) && Some(it.turn) != turn)
-        });
+        self.end_reservation_if(|it| now >= it.until);
         if let (Some(Turn { is_committed: true, .. }), Some(service)) = (terms.turn, &terms.service)
         {
             self.switch(host, service);
@@ -221,6 +218,8 @@ impl<H: Copy + Ord> Desk<H> {
             self.holding.leaving.take_if(|it| it.grant == ended.grant);
             self.in_flight.remove(&Some(ended.grant));
         }
+        let turn = terms.turn.map(|it| it.number);
+        self.end_reservation_if(|it| it.host == Some(host) && Some(it.turn) != turn);
         if let Some(release) = terms.release {
             self.obey_release(host, release, given_by(release.given_by_ns));
         }
@@ -267,6 +266,7 @@ impl<H: Copy + Ord> Desk<H> {
     fn end_reservation_if(&mut self, ends: impl FnOnce(&Reservation<H>) -> bool) {
         if let Some(Reservation { host, .. }) = self.reservation.take_if(|it| ends(it)) {
             self.revise(host, Time::default());
+            self.give_up_unconfirmed(Cause::Unconfirmed);
         }
     }
 
@@ -285,6 +285,7 @@ impl<H: Copy + Ord> Desk<H> {
         }
         if *is_confirmed {
             (self.link(host).taken, self.reservation) = (reserved.turn, None);
+            self.holding.is_confirmed = true;
         }
         if *is_confirmed || self.route.is_none() {
             self.revise(Some(host), reserved.given_by);
@@ -326,7 +327,6 @@ impl<H: Copy + Ord> Desk<H> {
             }
             route.sends = service.takes_commands && own.mode == Mode::Control;
             (own.run, self.has_crane) = (service.assignment.run, service.has_crane);
-            self.holding.is_confirmed |= service.is_confirmed;
             self.cause = service.cause;
         }
     }
@@ -334,10 +334,14 @@ impl<H: Copy + Ord> Desk<H> {
     fn lose_route(&mut self, host: H) {
         if self.route.take_if(|it| it.host == host).is_some() {
             self.cause = Cause::HostGone;
-            // Its command may have been reported as failed, so it must not act at another host.
-            if !self.holding.is_confirmed {
-                self.give_up(Cause::HostGone);
-            }
+            self.give_up_unconfirmed(Cause::HostGone);
+        }
+    }
+
+    /// Its command may be reported as failed, so it must not act later, or at another host.
+    fn give_up_unconfirmed(&mut self, cause: Cause) {
+        if !self.holding.is_confirmed {
+            self.give_up(cause);
         }
     }
 

@@ -50,6 +50,8 @@ pub struct Order {
     /// No command that has given a desk control was given after these times: its own, and those before its session.
     granted_by: Time,
     inherited_by: Option<Time>,
+    /// The crane's last answer has named a driver.
+    has_driver: bool,
     /// An earlier connection ended at this time, with a take that may have acted.
     in_doubt_until: Time,
     /// The last release that it has had to repeat.
@@ -132,7 +134,13 @@ impl Order {
     /// The crane has answered its host.
     pub fn note_answer(&mut self, now: Time, answer: &Answer) {
         let bound = answer.driver.map(|_| latest_of(now, answer.age));
-        self.inherited_by = self.inherited_by.min(bound);
+        (self.inherited_by, self.has_driver) = (self.inherited_by.min(bound), bound.is_some());
+    }
+
+    /// A release stops the crane's driver at once, since the crane may be out of reach. It has then had an effect, even if
+    /// the crane turns out to be another console's.
+    pub fn release_stops_driver(&self) -> bool {
+        self.has_driver
     }
 
     /// Whether a take may start.
