@@ -1,10 +1,10 @@
 //! The programs that give commands, and their requests from the date to the answer.
 
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::TimeDelta;
 
 use super::judge::Outcome;
 use super::port::{Command, Right};
-use super::world::{Action, HOSTS, KEY, World};
+use super::world::{Action, Clock, HOSTS, KEY, World};
 use crate::{Assign, Failure, Given, Mode, Release};
 
 /// Each command is given this long after the last.
@@ -152,9 +152,9 @@ impl World {
         let request = self.clients.requests.iter_mut().find(|it| it.place == place);
         let Request { host, command, given: Given { earliest, .. }, has_arrived, .. } =
             request.expect("it was listed");
-        let (host, command, now) = (*host, *command, self.now);
-        let (given, start_by): (_, Time) =
-            (Given { earliest: *earliest, latest: now }, *earliest + STARTS_WITHIN);
+        let (host, command) = (*host, *command);
+        let [earliest, now] = [*earliest, self.now].map(|it| Clock::Host(host).at(it));
+        let (given, start_by) = (Given { earliest, latest: now }, earliest + STARTS_WITHIN);
         (*has_arrived, self.counts.last) = (true, None);
         let (rules, id) = (&mut self.hosts[host].rules, place as u64);
         match command {

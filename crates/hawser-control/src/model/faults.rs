@@ -3,7 +3,7 @@
 use hawser_wire::TimeDelta;
 
 use super::judge::{Event, Outcome};
-use super::world::{Action, HOSTS, HostEnd, ToCrane, ToDesk, World, with_hosts};
+use super::world::{Action, Clock, HOSTS, HostEnd, ToCrane, ToDesk, World, with_hosts};
 use crate::{COMMAND_WITHIN, Desk, Record, SessionStart};
 
 /// A note outlasts one, and a desk's command too.
@@ -100,7 +100,8 @@ impl World {
                 self.judge.note(Event::EndsDrive(crane));
                 self.judge.note(Event::MayLeave(crane));
                 let own = &mut self.cranes[usize::from(crane)];
-                (own.record, own.session, own.obeyed) = (Record::new(name, now), name, (name, now));
+                (own.record, own.session, own.obeyed) =
+                    (Record::new(name, Clock::Crane.at(now)), name, (name, now));
             }
             Fault::HostRestarts(host) => self.restart_host(host),
             Fault::HostStops(host) => {
@@ -113,7 +114,7 @@ impl World {
             }
             Fault::DeskRestarts(desk) => {
                 self.judge.note(Event::Clears(desk));
-                self.desks[usize::from(desk)] = with_hosts(Desk::restarted(now));
+                self.desks[usize::from(desk)] = with_hosts(Desk::restarted(Clock::Desk.at(now)));
                 for host in 0..HOSTS {
                     self.link(host, desk).is_broken = true;
                     self.link(host, desk).offers.clear();
@@ -145,14 +146,14 @@ impl World {
             Fault::Removes { host, crane, restarts } => {
                 self.judge.note(Event::MayLeave(crane));
                 self.finish(host, crane, Outcome::Unknown);
-                *self.ends(host, crane).0 = ToCrane::new(now, false);
+                *self.ends(host, crane).0 = ToCrane::new(Clock::Host(host).at(now), false);
                 match restarts {
                     true => self.restart_host(host),
                     false => self.hosts[host].rules.remove_crane(crane),
                 }
             }
             Fault::PutsBack { host, crane } => {
-                *self.ends(host, crane).0 = ToCrane::new(now, true);
+                *self.ends(host, crane).0 = ToCrane::new(Clock::Host(host).at(now), true);
                 let rules = &mut self.hosts[host].rules;
                 rules.set_loading(true);
                 rules.add_crane(crane, "");
@@ -167,7 +168,8 @@ impl World {
     fn restart_host(&mut self, host: usize) {
         let (seed, old) = (self.name() << 32, &self.hosts[host]);
         let is_listed = Vec::from_iter(old.cranes.iter().map(|it| !it.is_removed));
-        let mut new = HostEnd::new(seed, self.now, &is_listed, self.desks.len() as u16);
+        let mut new =
+            HostEnd::new(seed, Clock::Host(host).at(self.now), &is_listed, self.desks.len() as u16);
         for (new, old) in new.desks.iter_mut().zip(&old.desks) {
             new.offers.clone_from(&old.offers);
         }

@@ -306,7 +306,11 @@ impl Reading {
 
     fn act_in_part(&mut self, command: Command, part: Part) -> Option<()> {
         let mut whole = self.port;
-        whole.obey(command).filter(|_| whole != self.port)?;
+        match command {
+            // Its host cannot know whether it has just lost the crane, and must not wait for that word.
+            Command::Free { crane, .. } => whole.end_drive(crane),
+            _ => _ = whole.obey(command).filter(|_| whole != self.port)?,
+        }
         match (command, part) {
             (_, Part::Pause) => self.unseen |= self.port.drives() & !whole.drives(),
             (

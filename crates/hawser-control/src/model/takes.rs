@@ -1,11 +1,11 @@
 //! A console's takes and releases of a crane. Their [`Order`] is the real one, and their handshake is only its outline.
 
-use hawser_wire::Time;
 use hawser_wire::format::handshake::History;
 use hawser_wire::format::packet::SessionId;
+use hawser_wire::{Time, TimeDelta};
 
 use super::judge::Outcome;
-use super::world::World;
+use super::world::{Clock, World};
 use crate::SessionStart::{Afresh, Continued, Taken};
 use crate::{COMMAND_WITHIN, Given, Order};
 
@@ -14,7 +14,7 @@ pub struct Console {
     pub order: Order,
     command: Option<Command>,
     /// When its last release came, until the crane has heard of it or a take has followed. It outlasts a restart.
-    pub releases: Option<Given>,
+    pub releases: Option<Time>,
     /// The last that it has heard.
     challenge: Option<SessionId>,
     reply: Option<Reply>,
@@ -32,7 +32,7 @@ struct Command {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Reply {
-    Busy { challenge: SessionId, asked_at: Time, given_by: [Time; 2] },
+    Busy { challenge: SessionId, asked_at: Time, age: TimeDelta, grant_age: TimeDelta },
     Final(Outcome),
 }
 
@@ -89,6 +89,7 @@ impl World {
     }
 
     pub fn free(&mut self, place: usize, (host, crane): (usize, u16), given: Given) {
+        let now = self.now;
         let (link, own) = self.ends(host, crane);
         let (console, may_have_it) =
             (&mut link.console, link.session.is_some() || own.host == Some(host));
@@ -99,7 +100,7 @@ impl World {
         {
             return self.clients.answer(place, Outcome::Refused);
         }
-        console.releases = may_have_it.then_some(given);
+        console.releases = may_have_it.then_some(now);
         self.begin(place, (host, crane), None);
         if may_have_it {
             self.hosts[host].rules.note_crane_released(crane);
@@ -150,7 +151,8 @@ impl World {
             (SessionId((own.obeyed.0 << 12 | grants) as _), &mut link.console);
         let is_own = own.host == Some(host);
         if !is_own && !(console.challenge == Some(challenge) && console.order.allows(challenge)) {
-            return Reply::Busy { challenge, asked_at: now, given_by: [own.obeyed.1, granted_by] };
+            let (age, grant_age) = (now - own.obeyed.1, Clock::Crane.at(now) - granted_by);
+            return Reply::Busy { challenge, asked_at: Clock::Host(host).at(now), age, grant_age };
         }
         (own.obeyed, console.releases) = ((name, now), None);
         if !is_own {
@@ -159,16 +161,22 @@ impl World {
         Reply::Final(Outcome::Done)
     }
 
-    fn judge_release(&mut self, host: usize, crane: u16, release: Given) -> Outcome {
+    fn judge_release(&mut self, host: usize, crane: u16, release: Time) -> Outcome {
         let (now, name) = (self.now, self.name());
         let (link, own) = self.ends(host, crane);
         link.console.releases = None;
         match own.host {
-            Some(other) if other != host && own.obeyed.1 < release.latest && !link.console.order.release_stops_driver() => Outcome::Refused,
+            Some(other)
+                if other != host
+                    && own.obeyed.1 < release
+                    && !link.console.order.release_stops_driver() =>
+            {
+                Outcome::Refused
+            }
             Some(other) if other != host => Outcome::Unknown,
             Some(_) => {
-                (own.host, own.obeyed) = (None, (name, own.obeyed.1.max(release.latest)));
-                own.record.begin_session(now, Afresh);
+                (own.host, own.obeyed) = (None, (name, own.obeyed.1.max(release)));
+                own.record.begin_session(Clock::Crane.at(now), Afresh);
                 own.close_foreign_epochs();
                 Outcome::Done
             }
@@ -177,19 +185,15 @@ impl World {
     }
 
     pub fn hear_reply(&mut self, host: usize, crane: u16) {
-        let now = self.now;
+        let now = Clock::Host(host).at(self.now);
         let link_is_new = !self.is_in_session(host, crane);
         let console = &mut self.ends(host, crane).0.console;
         match console.reply.take() {
-            Some(Reply::Busy { challenge, asked_at, given_by }) => {
-                let [age, grant_age] = given_by.map(|it| asked_at - it);
+            Some(Reply::Busy { challenge, asked_at, age, grant_age }) => {
+                let history = History { age, grant_age, has_ended_release: false };
                 console.challenge = Some(challenge);
                 console.order.hear(now, challenge);
-                console.order.hear_age(
-                    now,
-                    asked_at,
-                    History { age, grant_age, has_ended_release: false },
-                );
+                console.order.hear_age(now, asked_at, history);
                 if console.order.forbids(challenge) {
                     self.finish(host, crane, Outcome::Refused);
                 }

@@ -22,8 +22,26 @@ pub const KEY: PublicKey = PublicKey([0; 32]);
 /// That of the desks' commands.
 pub const DEADLINE: TimeDelta = TimeDelta::from_millis(400);
 
+#[derive(Clone, Copy)]
+pub enum Clock {
+    Host(usize),
+    Crane,
+    Desk,
+}
+
+impl Clock {
+    pub fn at(self, time: Time) -> Time {
+        time + TimeDelta::from_secs(match self {
+            Self::Host(host) => [1_000, 3_000][host],
+            Self::Crane => 2_000,
+            Self::Desk => 2_500,
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct World {
+    /// The true time. Each party's [`Clock`] is far from it.
     pub now: Time,
     pub cranes: Vec<Crane>,
     pub hosts: [HostEnd; HOSTS],
@@ -136,7 +154,7 @@ impl World {
     pub fn new(cranes: u16, (desks, direct): (u16, u8), is_driven: bool) -> Self {
         let started = Time::default();
         let crane = |it| Crane {
-            record: Record::new(it, started),
+            record: Record::new(it, Clock::Crane.at(started)),
             host: Some(0),
             session: 0,
             obeyed: (it + 1, started),
@@ -145,8 +163,14 @@ impl World {
         let mut world = Self {
             now: started + TimeDelta::from_secs(10),
             cranes: (0..cranes.into()).map(crane).collect(),
-            hosts: [1, 2]
-                .map(|it| HostEnd::new(it << 32, started, &vec![true; cranes.into()], desks)),
+            hosts: [0, 1].map(|it| {
+                HostEnd::new(
+                    (it as u64 + 1) << 32,
+                    Clock::Host(it).at(started),
+                    &vec![true; cranes.into()],
+                    desks,
+                )
+            }),
             desks: vec![with_hosts(Desk::default()); desks.into()],
             direct,
             names: 10,
@@ -218,7 +242,8 @@ impl World {
 
     fn is_offered(&self, desk: u16) -> bool {
         self.desks[usize::from(desk)].drive().is_some_and(|it| {
-            let offered = self.cranes[usize::from(it.crane)].record.offered(self.now);
+            let offered =
+                self.cranes[usize::from(it.crane)].record.offered(Clock::Crane.at(self.now));
             offered.is_some_and(|offer| offer.0.1 == it.grant)
         })
     }
@@ -246,7 +271,8 @@ impl World {
             Action::Notice(host, crane) => self.notice(host, crane),
             Action::ToDesk(host, desk) => {
                 let (offer, at) = self.link(host, desk).offers.pop_front().expect("it was listed");
-                if self.desks[usize::from(desk)].handle_offer(self.now, host, &offer, at) {
+                let [now, sent_at] = [self.now, at].map(|it| Clock::Desk.at(it));
+                if self.desks[usize::from(desk)].handle_offer(now, host, &offer, sent_at) {
                     self.send_claim(host, desk);
                 }
             }
@@ -254,14 +280,14 @@ impl World {
                 let (claim, _) = self.link(host, desk).claims.pop_front().expect("it was listed");
                 let rules = &mut self.hosts[host].rules;
                 rules.set_distance(desk, (self.direct >> desk & 1 == 1).then_some(TimeDelta::ZERO));
-                rules.handle_claim(self.now, desk, claim);
+                rules.handle_claim(Clock::Host(host).at(self.now), desk, claim);
             }
             Action::Reconnect(host, desk) => self.reconnect(host, desk),
             Action::Connect(desk) => {
                 let Drive { crane, grant, .. } =
                     self.desks[usize::from(desk)].drive().expect("it was listed");
                 let own = &mut self.cranes[usize::from(crane)];
-                assert!(own.record.commit(self.now, grant));
+                assert!(own.record.commit(Clock::Crane.at(self.now), grant));
                 own.close_foreign_epochs();
             }
             Action::Arrive(place) => self.arrive(place),
@@ -278,7 +304,7 @@ impl World {
         for desk in 0..self.desks.len() as u16 {
             let is_heard = self.direct_drive_of(desk).is_some();
             self.desks[usize::from(desk)].set_crane_heard(is_heard);
-            self.desks[usize::from(desk)].pass_time(self.now, DEADLINE);
+            self.desks[usize::from(desk)].pass_time(Clock::Desk.at(self.now), DEADLINE);
         }
         for (host, desk) in Self::links(self.desks.len()) {
             if self.desks[usize::from(desk)].hosts_to_tell(false).any(|it| it == host) {
@@ -297,7 +323,7 @@ impl World {
         for (host, desk) in Self::links(self.desks.len()) {
             self.link(host, desk).offers.retain(|it| now < it.1 + NOTE_DEADLINE);
             self.link(host, desk).claims.retain(|it| now < it.1 + NOTE_DEADLINE);
-            self.hosts[host].rules.follow(now, desk);
+            self.hosts[host].rules.follow(Clock::Host(host).at(now), desk);
         }
         Self::links(self.cranes.len()).for_each(|(host, crane)| self.expire_take(host, crane));
         self.conclude();
@@ -312,13 +338,19 @@ impl World {
     }
 
     fn reach_crane(&mut self, host: usize, crane: u16) {
-        let (now, is_in_session) = (self.now, self.is_in_session(host, crane));
+        let [now, at_host] = [Clock::Crane, Clock::Host(host)].map(|it| it.at(self.now));
+        let is_in_session = self.is_in_session(host, crane);
         let (link, own) = self.ends(host, crane);
         if !is_in_session || link.reply.is_some() {
             return;
         }
         if let Some(question) = &link.question {
-            own.record.handle_question(now, hawser_wire::Console::FIRST, question);
+            let until = question.until.map(|it| now + (it - at_host));
+            own.record.handle_question(
+                now,
+                hawser_wire::Console::FIRST,
+                &Question { until, ..question.clone() },
+            );
         }
         if own.record.allows(link.epochs.0) {
             own.epochs = link.epochs;
@@ -329,16 +361,17 @@ impl World {
     }
 
     fn hear_crane(&mut self, host: usize, crane: u16) {
+        let now = Clock::Host(host).at(self.now);
         let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
         let link = &mut cranes[usize::from(crane)];
         let Some((answer, epochs)) = link.reply.take() else { return };
         if epochs == link.epochs && rules.awaits_crane_epochs(crane) {
-            rules.note_crane_has_epochs(self.now, crane);
+            rules.note_crane_has_epochs(now, crane);
         }
         if let Some(answer) = answer {
             link.question.take_if(|it| it.number == answer.number);
-            link.console.order.note_answer(self.now, &answer);
-            rules.handle_answer(self.now, crane, answer);
+            link.console.order.note_answer(now, &answer);
+            rules.handle_answer(now, crane, answer);
         }
     }
 
@@ -348,7 +381,7 @@ impl World {
         (link.session, link.question, link.reply) = Default::default();
         if self.may_have_session(host, crane) {
             self.begin_session(host, crane, SessionStart::Continued);
-            let now = self.now;
+            let now = Clock::Host(host).at(self.now);
             let (link, own) = self.ends(host, crane);
             link.session = Some(own.session);
             link.console.begin_session(now);
@@ -361,7 +394,7 @@ impl World {
         let session = self.name();
         let own = &mut self.cranes[usize::from(crane)];
         (own.host, own.session, own.epochs) = (Some(host), session, (NOBODY, u64::MAX));
-        own.record.begin_session(self.now, start);
+        own.record.begin_session(Clock::Crane.at(self.now), start);
     }
 
     fn reconnect(&mut self, host: usize, desk: u16) {
@@ -376,6 +409,7 @@ impl World {
     }
 
     pub fn carry_out(&mut self, host: usize) {
+        let now = Clock::Host(host).at(self.now);
         while let Some(effect) = self.hosts[host].rules.poll_effect() {
             let HostEnd { rules, cranes, .. } = &mut self.hosts[host];
             match effect {
@@ -384,12 +418,12 @@ impl World {
                     (link.epochs, link.obeys) = ((origin, link.epochs.1 + 1), None);
                 }
                 Effect::Obey { crane, desk } => cranes[usize::from(crane)].obeys = Some(desk),
-                Effect::Show { desk, .. } => rules.note_desk_has_epochs(self.now, desk),
+                Effect::Show { desk, .. } => rules.note_desk_has_epochs(now, desk),
                 Effect::Ask { crane } => {
                     let ToCrane { console: Console { order, .. }, question, .. } =
                         &mut cranes[usize::from(crane)];
-                    if let Some(new) = rules.question(self.now, crane, order.commanded_by()) {
-                        order.note_question(self.now, question.insert(new));
+                    if let Some(new) = rules.question(now, crane, order.commanded_by()) {
+                        order.note_question(now, question.insert(new));
                     }
                 }
                 Effect::Tell { desk } => self.send_offer(host, desk),
@@ -406,7 +440,8 @@ impl World {
     }
 
     fn send_offer(&mut self, host: usize, desk: u16) {
-        let (offer, now) = (self.hosts[host].rules.offer(self.now, desk), self.now);
+        let (offer, now) =
+            (self.hosts[host].rules.offer(Clock::Host(host).at(self.now), desk), self.now);
         let link = self.link(host, desk);
         offer
             .filter(|_| !link.is_broken)
@@ -416,7 +451,10 @@ impl World {
 
     fn send_claim(&mut self, host: usize, desk: u16) {
         let own = &self.desks[usize::from(desk)];
-        let claim = (own.claim(self.now, host, own.drive().is_none() || own.is_served()), self.now);
+        let claim = (
+            own.claim(Clock::Desk.at(self.now), host, own.drive().is_none() || own.is_served()),
+            self.now,
+        );
         if !self.link(host, desk).is_broken {
             post(&mut self.link(host, desk).claims, claim);
         }
