@@ -36,6 +36,8 @@ pub struct Desk<H> {
     /// Each grant whose commands a crane may still deliver, and since when it has written none. The grant of an earlier
     /// process is not known.
     in_flight: BTreeMap<Option<Grant>, Option<Time>>,
+    /// That of its commands, with the spare.
+    trail: TimeDelta,
 }
 
 /// The way to a desk's crane.
@@ -87,6 +89,8 @@ struct Reservation<H> {
     mode: Mode,
     given_by: Time,
     until: Time,
+    /// The desk has taken the grant. If it then drops that, it never gets it back.
+    is_used: bool,
     /// The desk will not take the assignment.
     is_void: bool,
 }
@@ -94,7 +98,7 @@ struct Reservation<H> {
 impl<H> Default for Desk<H> {
     fn default() -> Self {
         let (holding, route, has_crane, heard, cause, hosts, in_flight) = Default::default();
-        let (commanded_by, reservation, names, served_by) = Default::default();
+        let (commanded_by, reservation, trail, names, served_by) = Default::default();
         let told = (Holding::default(), None, 1);
         Self {
             holding,
@@ -109,6 +113,7 @@ impl<H> Default for Desk<H> {
             names,
             served_by,
             in_flight,
+            trail,
         }
     }
 }
@@ -152,9 +157,9 @@ impl<H: Copy + Ord> Desk<H> {
     /// Call it after each event, and regularly. No crane delivers a command after this `deadline`, so that ends a wait for its word.
     pub fn pass_time(&mut self, now: Time, deadline: TimeDelta) {
         let writing = self.writing();
+        self.trail = deadline + deadline / SPARE_PARTS;
         self.in_flight.retain(|&grant, since| {
-            (writing.is_some() && grant == writing)
-                || now - *since.get_or_insert(now) < deadline + deadline / SPARE_PARTS
+            (writing.is_some() && grant == writing) || now - *since.get_or_insert(now) < self.trail
         });
         self.end_reservation_if(|it| now >= it.until);
         self.publish();
@@ -207,9 +212,10 @@ impl<H: Copy + Ord> Desk<H> {
         let terms = &offer.terms;
         let given_by = |ns: u64| now - TimeDelta::from_nanos(offer.at_ns.saturating_sub(ns));
         self.end_reservation_if(|it| now >= it.until);
-        if let (Some(Turn { is_committed: true, .. }), Some(service)) = (terms.turn, &terms.service)
+        if let Some((turn, service)) =
+            terms.turn.filter(|it| it.is_committed).zip(terms.service.as_ref())
         {
-            self.switch(host, service);
+            self.switch(host, turn, service);
         }
         for ended in &terms.ended {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
@@ -257,8 +263,15 @@ impl<H: Copy + Ord> Desk<H> {
         if is_free && link.reserved < turn.number && turn.revision == Some(link.revision) {
             link.reserved = turn.number;
             let Turn { number: turn, mode, .. } = turn;
-            self.reservation =
-                Some(Reservation { host: Some(host), turn, mode, given_by, until, is_void: false });
+            self.reservation = Some(Reservation {
+                host: Some(host),
+                turn,
+                mode,
+                given_by,
+                until,
+                is_used: false,
+                is_void: false,
+            });
             self.revise(Some(host), Time::default());
         }
     }
@@ -271,24 +284,31 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     /// The crane has committed the assignment that it is reserved for. In a direct drive that is only an offer at first.
-    fn switch(&mut self, host: H, Service { assignment: new, is_confirmed, .. }: &Service) {
-        let Some(reserved) = self.reservation.filter(|it| it.host == Some(host) && !it.is_void)
+    fn switch(&mut self, host: H, turn: Turn, service: &Service) {
+        let is_its = |it: &&mut Reservation<H>| (it.host, it.turn) == (Some(host), turn.number);
+        let Some(reserved) = self.reservation.as_mut().filter(is_its).filter(|it| !it.is_void)
         else {
             return;
         };
+        let (new, given_by) = (&service.assignment, reserved.given_by);
         match self.holding.assignment.as_mut().filter(|it| it.grant == new.grant) {
             Some(own) => own.operator.clone_from(&new.operator),
+            None if turn.is_repeat || reserved.is_used => {
+                reserved.is_void = true;
+                return self.tell_again();
+            }
             None => {
                 self.holding = Holding { assignment: Some(new.clone()), ..Holding::default() };
                 (self.route, self.served_by) = (None, None);
             }
         }
-        if *is_confirmed {
-            (self.link(host).taken, self.reservation) = (reserved.turn, None);
-            self.holding.is_confirmed = true;
+        if !std::mem::replace(&mut reserved.is_used, true) {
+            self.revise(Some(host), given_by);
         }
-        if *is_confirmed || self.route.is_none() {
-            self.revise(Some(host), reserved.given_by);
+        if service.is_confirmed {
+            (self.link(host).taken, self.reservation) = (turn.number, None);
+            self.holding.is_confirmed = true;
+            self.revise(Some(host), given_by);
         }
     }
 
@@ -414,6 +434,10 @@ impl<H: Copy + Ord> Desk<H> {
         let new = Link { others_by: self.commanded_by, ..Link::default() };
         let Link { ticket, seen, revision, others_by, taken, released, .. } =
             self.hosts.get(&host).copied().unwrap_or(new);
+        let named = self.assignment().into_iter().chain(&self.holding.leaving);
+        let is_named = |grant| named.clone().any(|it| Some(it.grant) == grant);
+        let left = self.in_flight.iter().filter(|it| !is_named(*it.0));
+        let trail_until = left.map(|it| it.1.unwrap_or(now) + self.trail).max();
         let own = self.reservation.filter(|it| it.host == Some(host) && !it.is_void);
         let rival = self.reservation.filter(|it| it.host != Some(host));
         let route = self.route.filter(|it| it.host == host);
@@ -431,6 +455,7 @@ impl<H: Copy + Ord> Desk<H> {
             reserved: own.map(|it| it.turn),
             taken,
             released,
+            trail_ns: (trail_until.unwrap_or_default() - now).as_nanos(),
         }
     }
 }

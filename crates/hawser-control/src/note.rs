@@ -131,6 +131,8 @@ pub(crate) struct Turn {
     pub fails_at_ns: u64,
     /// A desk that is reserved takes the assignment of the service.
     pub is_committed: bool,
+    /// It gives the desk no grant, and holds only if that still has its own.
+    pub is_repeat: bool,
 }
 
 /// It stands for all the host's releases up to its number.
@@ -191,6 +193,8 @@ pub struct Claim {
     /// The reader's last turn whose assignment it has taken for good, and its last release that it has obeyed.
     pub(crate) taken: u64,
     pub(crate) released: u64,
+    /// For so long a crane may still deliver its commands under a grant that the holding does not name.
+    pub(crate) trail_ns: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

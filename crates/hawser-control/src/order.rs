@@ -50,6 +50,7 @@ pub struct Order {
     /// No command that has given a desk control was given after these times: its own, and those before its session.
     granted_by: Time,
     inherited_by: Option<Time>,
+    taken_over_at: Time,
     /// The crane's last answer has named a driver.
     has_driver: bool,
     /// An earlier connection ended at this time, with a take that may have acted.
@@ -108,9 +109,17 @@ impl Order {
 
     /// What holds for the next connection, which may reach the crane in another state.
     pub fn for_successor(&self, now: Time, has_take_in_doubt: bool) -> Self {
-        let Self { confirmed, released_by, granted_by, inherited_by, .. } = *self;
+        let Self { confirmed, released_by, granted_by, inherited_by, taken_over_at, .. } = *self;
         let in_doubt_until = if has_take_in_doubt { now } else { self.in_doubt_until };
-        Self { confirmed, released_by, granted_by, inherited_by, in_doubt_until, ..Self::default() }
+        Self {
+            confirmed,
+            released_by,
+            granted_by,
+            inherited_by,
+            taken_over_at,
+            in_doubt_until,
+            ..Self::default()
+        }
     }
 
     /// An assignment that gives control must have been given after this, which follows all its own takes and releases.
@@ -124,6 +133,11 @@ impl Order {
         for request in grants.filter(|it| it.verb != Verb::Watch) {
             self.granted_by = self.granted_by.max(now - request.age);
         }
+    }
+
+    /// It is about to take the crane over from another console, which may have taken that after an earlier release.
+    pub fn note_takeover(&mut self, now: Time) {
+        self.taken_over_at = now;
     }
 
     /// A session begins in which the crane may have a driver of any age, until it has answered.
@@ -179,7 +193,8 @@ impl Order {
     pub fn admit_release(&mut self, given: Given, is_taking: bool) -> Result<(), OutOfOrder> {
         if self.confirmed.may_follow(given)
             || (is_taking && self.take.may_follow(given))
-            || given.earliest < self.granted_by.max(self.inherited_by.unwrap_or_default())
+            || given.earliest < self.granted_by.max(self.taken_over_at)
+            || Some(given.earliest) < self.inherited_by
         {
             return Err(OutOfOrder::Taken);
         }

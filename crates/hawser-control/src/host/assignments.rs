@@ -78,6 +78,7 @@ impl Turn {
             given_by_ns: self.given().latest.as_nanos(),
             fails_at_ns: self.fails_at.as_nanos(),
             is_committed: self.committed().is_some_and(|it| Some(it.grant) == offered),
+            is_repeat: self.committed().is_some_and(|it| it.is_repeat),
         }
     }
 }

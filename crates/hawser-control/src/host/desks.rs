@@ -46,6 +46,8 @@ pub(super) struct Desk {
     pub released_by: Time,
     /// No other command in the revision of its claim was given after this.
     pub others_by: Time,
+    /// Until then a crane that its claim does not name may deliver its commands.
+    pub trail_until: Option<Time>,
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
@@ -255,6 +257,7 @@ impl Host {
         let bound = latest_of(now, TimeDelta::from_nanos(claim.age_ns));
         let is_known = desk.claim_since(0).is_some_and(|it| it.revision == claim.revision);
         desk.others_by = if is_known { bound.min(desk.others_by) } else { bound };
+        desk.trail_until = Some(now + TimeDelta::from_nanos(claim.trail_ns));
         let wants_reply = claim.wants_reply;
         (desk.claim, desk.freed) = (Some(claim), None);
         self.follow(now, number);
@@ -268,6 +271,7 @@ impl Host {
         if !self.desks.contains_key(&number) {
             return;
         }
+        self.desk(number).trail_until.take_if(|it| *it <= now);
         self.judge_releases(number);
         self.end_released_grants(number);
         self.compare_service(number);

@@ -198,7 +198,9 @@ impl Host {
             _ if desk.is_heard && !self.is_unaware(number) => None,
             _ => match (self.silent_witnesses(number, release), desk.is_heard) {
                 (None, false) if !desk.is_expected => Some(Err(Failure::Unheard)),
-                (Some(cranes), false) if cranes.is_empty() => Some(Ok(())),
+                (Some(cranes), false) if cranes.is_empty() => {
+                    desk.trail_until.is_none().then_some(Ok(()))
+                }
                 (cranes, _) => {
                     self.ask_witnesses(number, cranes.unwrap_or_default());
                     None
@@ -215,7 +217,7 @@ impl Host {
             || self.silent_witnesses(number, release).is_some_and(|it| it.is_empty());
         if (is_there && release.is_obeyed) || self.ends(number).next().is_some() {
             Err(Failure::Unknown(Cause::Unconfirmed))
-        } else if self.is_unaware(number) && has_witnessed() {
+        } else if self.is_unaware(number) && has_witnessed() && desk.trail_until.is_none() {
             Ok(())
         } else {
             Err(Failure::Unheard)

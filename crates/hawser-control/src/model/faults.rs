@@ -91,6 +91,7 @@ impl World {
                 let (link, own) = self.ends(host, crane);
                 if own.host.replace(host) != Some(host) {
                     own.obeyed = (name, now);
+                    link.console.order.note_takeover(now);
                 }
                 link.console.releases = None;
                 self.begin_session(host, crane, SessionStart::Continued);

@@ -164,7 +164,13 @@ impl World {
         let (link, own) = self.ends(host, crane);
         link.console.releases = None;
         match own.host {
-            Some(other) if other != host && own.obeyed.1 < release.latest && !link.console.order.release_stops_driver() => Outcome::Refused,
+            Some(other)
+                if other != host
+                    && own.obeyed.1 < release.latest
+                    && !link.console.order.release_stops_driver() =>
+            {
+                Outcome::Refused
+            }
             Some(other) if other != host => Outcome::Unknown,
             Some(_) => {
                 (own.host, own.obeyed) = (None, (name, own.obeyed.1.max(release.latest)));
