@@ -21,7 +21,9 @@ fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
         }
         // Many faults end a drive, and then no desk has anything to follow.
         let harshness = |it: &Action| match it {
-            Action::Fault(Fault::Removes { .. } | Fault::Reloads { .. }) => 2,
+            Action::Fault(
+                Fault::Removes { .. } | Fault::Reloads { .. } | Fault::DeskReloads(_),
+            ) => 2,
             Action::Fault(
                 Fault::CraneRestarts(_) | Fault::DeskRestarts(_) | Fault::Unlisted(_),
             ) => 1,
@@ -95,7 +97,7 @@ pub fn for_each<T: Send>(count: u64, work: impl Fn(u64) -> T + Sync) -> Vec<T> {
 fn long_random_stories_hold() {
     let stories = std::env::var("HAWSER_STORIES").map_or(20_000, |it| it.parse().unwrap());
     let first: u64 = std::env::var("HAWSER_FIRST_STORY").map_or(0, |it| it.parse().unwrap());
-    let (mut outcomes, mut follows, mut breaches) = ([0; 4], 0, BTreeMap::<_, Vec<_>>::new());
+    let (mut outcomes, mut follows, mut breaches) = ([0; 5], 0, BTreeMap::<_, Vec<_>>::new());
     for (seed, breach, counts, length) in for_each(stories, |it| {
         let (_, world, story) = play(first + it);
         (first + it, world.judge.breach, world.counts, story.len())
@@ -105,7 +107,7 @@ fn long_random_stories_hold() {
         breach.into_iter().for_each(|it| breaches.entry(it).or_default().push((length, seed)));
     }
     println!(
-        "{outcomes:?} commands were done, refused, unknown and failed; desks followed {follows} times"
+        "{outcomes:?} commands were done, done here, refused, unknown and failed; desks followed {follows} times"
     );
     for (breach, seeds) in &mut breaches {
         seeds.sort();
