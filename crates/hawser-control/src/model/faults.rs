@@ -126,7 +126,7 @@ impl World {
                 }
             }
             Fault::DeskReloads(desk) => {
-                self.judge.note(Event::Clears(desk));
+                self.judge.note(Event::Drops(desk));
                 self.desks[usize::from(desk)].release(Cause::HostGone);
             }
             Fault::LinkDown { host, desk, at_host } => {

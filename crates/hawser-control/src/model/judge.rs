@@ -45,6 +45,8 @@ pub enum Event {
     EndsDrive(u16),
     /// The desk has no crane.
     Clears(u16),
+    /// The same, but it may yet hear of an assignment that has only a watcher's place left for it.
+    Drops(u16),
     /// The desk may lose what this host has given it, unless that is a direct drive.
     Reconnects { host: usize, desk: u16, is_direct: bool },
     /// Each desk of this crane may lose it, until that is next assigned.
@@ -369,7 +371,11 @@ impl Reading {
                 self.lingers &= !of_crane(crane);
                 self.trails &= !of_crane(crane);
             }
-            Event::Clears(desk) => {
+            Event::Drops(desk) if before & of_desk(desk) == 0 && self.is_assigning(desk, open) => {
+                (self.may_clear, self.lingers) =
+                    (self.may_clear | 1 << desk, self.lingers & !of_desk(desk));
+            }
+            Event::Clears(desk) | Event::Drops(desk) => {
                 self.port.desks[usize::from(desk)] = None;
                 self.follow(before, open);
                 self.lingers &= !of_desk(desk);
@@ -390,6 +396,14 @@ impl Reading {
                 }
             }
         }
+    }
+
+    fn is_assigning(&self, desk: u16, open: &[Option<Open>]) -> bool {
+        let is_its =
+            |it: Open| matches!(it.command, Command::Assign { desk: own, .. } if own == desk);
+        open.iter()
+            .enumerate()
+            .any(|(place, it)| self.acted >> place & 1 == 1 && it.is_some_and(is_its))
     }
 
     /// An ended drive never returns after a gap, or after the next of its desk or its crane.
