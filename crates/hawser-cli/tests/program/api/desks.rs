@@ -107,7 +107,8 @@ impl Terminal {
         let mut outcome = String::new();
         eventually("the crane and the desk are heard", || {
             outcome = self.put(client, desk, mode, if_free);
-            !["not_connected", "not_in_control", "unconfirmed", "too_old"].contains(&&*outcome)
+            !["not_connected", "not_in_control", "unconfirmed", "unavailable", "too_old"]
+                .contains(&&*outcome)
         });
         outcome
     }
