@@ -32,7 +32,7 @@ mod record;
 pub use desk::{Desk, Drive, Route};
 pub use hawser_wire::format::record::{DriveTerms, Grant};
 pub use host::{
-    Assign, COMMAND_WITHIN, CommandId, Effect, Failure, Host, Listing, Refusal, Release,
+    Assign, COMMAND_WITHIN, CommandId, Effect, Failure, Host, Listing, Refusal, Release, Stays,
 };
 pub use note::{Assignment, Cause, Claim, Mode, NOTE_DEADLINE, Offer};
 pub use order::{Given, KeptRelease, Order, OutOfOrder};
