@@ -75,7 +75,8 @@ def drawn(module: ModuleType, seconds: float, cores: float = 0.5, idle_cores: in
     """The cases of a module that draws its faults from a seed."""
     for name, settings in module.CASES.items():
         play, is_crowd = partial(judged, module, name), settings.get("script") is loaded.idle_peers
-        yield Case(name, settings["seed"], play, settings.get("seconds", seconds), cores, idle_cores, is_crowd)
+        length, needed = settings.get("seconds", seconds), 2 if name.startswith("narrow-") else cores
+        yield Case(name, settings["seed"], play, length, needed, idle_cores, is_crowd, pins=module is loaded)
 
 
 def sequences(group: str, module: ModuleType) -> Iterator[Case]:
@@ -95,8 +96,9 @@ def sequences(group: str, module: ModuleType) -> Iterator[Case]:
 def all_cases() -> list[Case]:
     cases = [*traffic.cases(), *desks.cases(), *sequences("handover", handover), *sequences("carriers", carriers)]
     cases += orders.cases()
-    for module in disks, terms, boots, releases, clocks:
+    for module in disks, terms, boots, releases:
         cases += drawn(module, module.SECONDS)
-    for module in reloads, takeovers, takes, swarm:
-        cases += drawn(module, 50)
-    return [*cases, *drawn(pauses, 30, 1, 2), *drawn(budgets, 35, 0.5, 2), *drawn(loaded, 20, 3, port.LEAST_CORES)]
+    cases += [*drawn(clocks, clocks.SECONDS, 1), *drawn(takeovers, 50)]
+    for module in reloads, takes, swarm:
+        cases += drawn(module, 50, 0.75)
+    return [*cases, *drawn(pauses, 30, 1, 2), *drawn(budgets, 35, 0.5, 2), *drawn(loaded, 20, 4, port.LEAST_CORES)]

@@ -9,6 +9,15 @@ from rig.files import BUILT, HAWSER
 from rig.runner import owns_the_cores
 from rig.verdict import LEAST_DELIVERED, SPOILED, UNTESTED, Case, Finding, Outcome
 
+# The cores that a case needs, if that is not 4. A large one needs 8.
+CORES = {
+    "long-cut-init": 1,
+    **dict.fromkeys(("self-test", "every-fault-briefly", "idle"), 2),
+    **dict.fromkeys(("long-cut-fleet", "restart-state", "relay-upgrade", "upload-at-cut", "transfer-heavy"), 3),
+    **dict.fromkeys(("two-paths-fibre", "two-paths-radios"), 3),
+    "relay-faults": 5,
+}
+
 
 def program(*arguments: str) -> list[list[str]]:
     """Returns the fields of each line that it prints."""
@@ -37,7 +46,6 @@ def play(name: str, seed: int) -> Outcome:
 
 def cases() -> Iterator[Case]:
     for name, seed, seconds, is_large, _ in program("list"):
-        cores, idle_cores = (5, 10) if is_large == "true" else (2.5, 5)
-        yield Case(
-            name, int(seed), partial(play, name), int(seconds) + 30 * name.startswith("every-fault"), cores, idle_cores
-        )
+        cores, idle_cores = (8, 10) if is_large == "true" else (CORES.get(name, 4), 5)
+        length = int(seconds) + 30 * name.startswith("every-fault")
+        yield Case(name, int(seed), partial(play, name), length, cores, idle_cores, pins=is_large == "true")

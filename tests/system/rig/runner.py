@@ -8,7 +8,9 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import traceback
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,13 +24,26 @@ for it in /dev/shm /run work; do mount -t tmpfs none $it; done; cd work; exec "$
 LONGEST = 400
 
 
+def processor_time() -> float:
+    """In a case's first process: the seconds that all its processes have run, those that have ended too."""
+    ticks = 0
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            ticks += sum(map(int, stat.read_text().rpartition(")")[2].split()[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def play_here(case: Case, seed: int, is_timed: bool) -> NoReturn:
     # In the caller's process group, the exit of its shell would wake the paused nodes. And Linux shares the
     # cores equally among sessions, so a case that overloads its own nodes does not starve the others.
     os.setsid()
     sys.setswitchinterval(0.001)
+    began = time.monotonic()
     try:
-        verdict, text = report(case, seed, case.play(seed), is_timed)
+        outcome = case.play(seed)
+        seconds = time.monotonic() - began
+        summary = f"{outcome.summary}; {processor_time():.0f} s of work in {seconds:.0f} s"
+        verdict, text = report(case, seed, outcome._replace(summary=summary), is_timed)
     except Exception:
         verdict, text = "ERROR", f"ERROR   {case.name}: {traceback.format_exc()[-2000:]}"
     if verdict != "held":
@@ -64,7 +79,7 @@ def play_apart(case: Case, options: argparse.Namespace, cores: list[int]) -> str
 
 
 def play_all(cases: list[Case], options: argparse.Namespace) -> dict[str, str]:
-    """With `--timed`, each case has cores of its own. Otherwise all share them."""
+    """With `--timed`, each case has cores of its own. Otherwise only one that pins a process has."""
     cores = sorted(os.sched_getaffinity(0))
     idle, change = list(cores), threading.Condition()
     running: dict[str, float] = {}
@@ -90,7 +105,7 @@ def play_all(cases: list[Case], options: argparse.Namespace) -> dict[str, str]:
                 if sum(running.values()) + need(case) <= len(cores):
                     waiting.remove(case)
                     running[case.name] = need(case)
-                    own = [idle.pop() for _ in range(int(need(case)) if options.timed else 0)]
+                    own = [idle.pop() for _ in range(int(need(case)) if options.timed or case.pins else 0)]
                     threading.Thread(target=play, args=(case, own)).start()
             change.wait()
     return verdicts

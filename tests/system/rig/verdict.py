@@ -37,13 +37,15 @@ class Case:
     seed: int
     # Takes the seed.
     play: Callable[[int], Outcome]
-    # About how long it takes, and how many cores it keeps busy.
+    # About how long it takes, and how many cores it needs: a quarter more than its verdict says that it keeps busy.
     seconds: float
     cores: float = 0.5
     # How many idle cores its timed verdicts need.
     idle_cores: int = 1
     # Whether it delivers nothing on a busy machine, and so is played only by name or with `--timed`.
     needs_idle_cores: bool = False
+    # Whether it pins a process to one of its cores.
+    pins: bool = False
 
 
 def report(case: Case, seed: int, outcome: Outcome, is_timed: bool) -> tuple[str, str]:
