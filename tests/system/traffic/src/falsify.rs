@@ -2,6 +2,7 @@
 
 use crate::holdups::Holdup;
 use crate::judge::{Finding, Judge, Verdict};
+use crate::limits::RESUME;
 use crate::plan::{Case, Node};
 use crate::record::*;
 use crate::sys::MS;
@@ -301,5 +302,19 @@ pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
         1,
         "a changed byte at that time, which still counts",
     );
+
+    // The centre ends crane 1's first epoch so long after its restart, on a starved rig that then stalls for so long.
+    let late_ends = |after: u64, stall: u64| {
+        let mut starved = calm.clone();
+        let back = record.lives.iter().filter(|it| it.node == Node::Crane(1)).nth(1);
+        let back = back.expect("it has restarted").started;
+        starved.wire.timing.over_1ms = 1;
+        starved.wire.timing.stalls.push((back, back + stall));
+        frame(&mut starved, CAMERA, EPOCH_ENDED, 3000).at = back + after;
+        count(&starved, 24, Verdict::Broken)
+    };
+    let (in_time, late) = (late_ends(0, 0), RESUME + 300 * MS);
+    say(late_ends(late, 100 * MS) > in_time, 24, "an end that is later than a stall explains");
+    say(late_ends(late, 300 * MS) == in_time, 24, "an end that a stall explains, which holds");
     all
 }

@@ -1,10 +1,10 @@
-//! Safety: what one client got, against what was sent. Starvation excuses only the time that it takes to learn of a restart.
+//! Safety: what one client got, against what was sent. A stall excuses only its own time in learning of a restart.
 
 use std::collections::HashSet;
 
 use super::phases::Seen;
 use super::{Epoch, Fate, Judge, outages};
-use crate::limits::{CLOCK_SLACK, RESUME};
+use crate::limits::{AFTER_STALL, CLOCK_SLACK, RESUME};
 use crate::plan::Node;
 use crate::record::*;
 use crate::sys::{MS, SIGKILL};
@@ -416,12 +416,18 @@ impl<'a> Judge<'a> {
         if let Some(end) =
             epoch.end.filter(|end| !self.case.phased && end.at < self.record.shutdown)
         {
-            // The survivor learns of a restart from the next handshake, which a starved machine can hold up for any time.
+            // The survivor learns of a restart from the next handshake, which the rig's stalls hold up.
+            let is_held_up = |&(from, until): &Span| {
+                let stalls = self.stalls.iter().map(|it| (it.0, it.1 + AFTER_STALL)).collect();
+                let stalled = outages::overlap(&outages::merge(stalls), (from, end.at));
+                self.outages[sink.crane].has_restart((epoch.began.max(from), end.at.min(until)))
+                    && end.at < until + stalled
+            };
             // With a standby or a take, that restart may not have been of this epoch's ends.
             let is_late = self.starved
                 && self.record.takes.is_empty()
                 && self.case.ends(sink.crane).len() == 2
-                && self.outages[sink.crane].has_restart((epoch.began, end.at));
+                && restarts.iter().any(is_held_up);
             self.check(
                 24,
                 "epochs ended with no restart",
