@@ -14,6 +14,7 @@ mod known_bug;
 mod namespace;
 mod ports;
 pub mod seeds;
+mod standstills;
 pub mod vectors;
 
 use std::io::Write;
@@ -26,6 +27,7 @@ pub use author::Author;
 pub use known_bug::known_bug;
 pub use namespace::{ALREADY_ISOLATED, isolate};
 pub use ports::{reserve_address, reserve_address_on, reserve_ports};
+pub use standstills::Standstills;
 
 /// How long a test waits for what should take milliseconds, however busy the machine is.
 pub const TIMEOUT: Duration = Duration::from_secs(30);

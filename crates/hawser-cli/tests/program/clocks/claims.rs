@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::{self, PeerStatus};
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{Standstills, TIMEOUT, eventually};
 
 use crate::fixture::{Fixture, Service};
 use crate::namespace::{is_permitted, shell};
 use crate::proxy::{Direction, Proxy};
 use crate::quickstart::{PATHS, Quickstart, RECEIVER};
-use crate::standstills::Standstills;
+use crate::standstills;
 
 const ENDS: [&str; 2] = ["sender.toml", "receiver.toml"];
 
@@ -164,7 +164,8 @@ fn inits_files_have_an_exact_clock_bound_across_slow_paths() {
         let stream = &peer.streams[0];
         assert!(!stream.troubles.contains(&Fault::ClockClaim));
         // A stall is a true outage, which is remembered for a minute.
-        let is_of_a_stall = stream.troubles == [Fault::DeadlineMissed] && stalls.has_come();
+        let is_of_a_stall =
+            stream.troubles == [Fault::DeadlineMissed] && standstills::explain(&stalls, stream);
         peer.clock_uncertainty_ms == Some(0.0) && (stream.troubles.is_empty() || is_of_a_stall)
     });
 }

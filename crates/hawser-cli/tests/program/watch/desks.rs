@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::monitor::{self, EndpointStatus, PeerStatus, Target};
-use hawser_testkit::eventually;
+use hawser_testkit::{Standstills, eventually};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 
 use crate::background::Background;
 use crate::fixture::{Fixture, Service};
 use crate::namespace::in_own_network;
-use crate::standstills::Standstills;
+use crate::standstills;
 
 const INVENTORY: &str = r#"
 tokens_expire = "2099-01-01"
@@ -57,8 +57,6 @@ struct Port {
     fixture: Fixture,
     is_direct: bool,
     stalls: Standstills,
-    /// What those have said before the test's own pause of a desk.
-    has_stalled: bool,
 }
 
 impl Port {
@@ -89,7 +87,6 @@ impl Port {
             fixture,
             is_direct: inventory.contains("direct"),
             stalls,
-            has_stalled: false,
         };
         port.confirm(&format!("take {CRANE}"), 0);
         port.confirm(&format!("desk control desk-0001 {CRANE}"), 0);
@@ -135,13 +132,14 @@ impl Port {
     fn with_stalls(&self, words: &str, code: i32) -> (String, i32) {
         let [desk, operator, mut picture, mut control, state] =
             Vec::from_iter(words.splitn(5, ' '))[..].try_into().unwrap();
-        if state == "host does not answer" || !(self.has_stalled || self.stalls.has_come()) {
+        if state == "host does not answer" {
             return (words.into(), code);
         }
         let misses = |peers: &[PeerStatus]| {
             ["video", "commands"].map(|name| {
                 let own = peers.iter().flat_map(|it| &it.streams).filter(|it| it.name == name);
-                own.flat_map(|it| it.alerts()).any(|it| it == Fault::DeadlineMissed)
+                let of_stalls = own.filter(|it| standstills::explain(&self.stalls, it));
+                of_stalls.flat_map(|it| it.alerts()).any(|it| it == Fault::DeadlineMissed)
             })
         };
         let at_host = misses(&[peer(NORTH_1, CRANE)]);
@@ -162,8 +160,8 @@ impl Port {
     }
 
     /// Pauses or wakes the first desk, which does not count as a stall.
-    fn signal_desk(&mut self, signal: Signal) {
-        self.has_stalled |= self.stalls.has_come();
+    fn signal_desk(&self, signal: Signal) {
+        self.stalls.set_paused(Some(self.desks[0].pid()));
         self.desks[0].signal(signal);
         let pid = Pid::from_raw(self.desks[0].pid() as i32).unwrap();
         let change =
@@ -171,6 +169,7 @@ impl Port {
         eventually("it has had the signal", || {
             waitid(WaitId::Pid(pid), change | WaitIdOptions::NOHANG).unwrap().is_some()
         });
+        self.stalls.set_paused((signal == Signal::STOP).then(|| self.desks[0].pid()));
     }
 
     fn expect_good(&self, host: &str) {
