@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use hawser::runtime::backlog::StreamEvent;
-use hawser::runtime::{SendStream, Sink};
+use hawser::runtime::{SendStream, Sink, Spell, SpellCause};
 use hawser::stats::Failures;
 use hawser_io::{Datagram, Options, Socket};
 use hawser_proto::{ConnectionEvent, SendError, Seq, Time, TimeDelta};
@@ -111,9 +111,10 @@ impl Intake {
         self.skip(sink, Time::from_nanos(inbox.read_at()), count);
     }
 
-    /// Within an epoch it is no change: a crane that gets its first list names the controller that it has.
-    pub fn begin_spell(&mut self) {
-        if !self.has_epoch {
+    /// Within an epoch it is no change: a crane that gets its first list names the controller that it has. Nor is
+    /// another desk: what a crane sends is for its watchers too, and their epoch goes on.
+    pub fn begin_spell(&mut self, spell: Spell) {
+        if !self.has_epoch && spell.cause != SpellCause::Desk {
             self.control_changed_at = hawser::now();
         }
     }
@@ -214,5 +215,31 @@ impl Drop for Intake {
     fn drop(&mut self) {
         self.log_shed();
         self.log_refused();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser::runtime::Holder;
+
+    use super::*;
+
+    #[test]
+    fn what_waits_for_an_epoch_is_refused_after_a_change_of_consoles_but_not_of_desks() {
+        let (mut intake, arrived) = (Intake::new(StreamLog::for_test()), hawser::now());
+        for (cause, is_refused) in [(SpellCause::Desk, false), (SpellCause::Holder, true)] {
+            let (role, holder) = (hawser::Role::Responder, Holder::Unnamed);
+            let (number, is_first_word, generation, desk) = Default::default();
+            intake.begin_spell(Spell {
+                number,
+                cause,
+                is_first_word,
+                role,
+                holder,
+                generation,
+                desk,
+            });
+            assert_eq!(arrived <= intake.control_changed_at, is_refused, "{cause:?}");
+        }
     }
 }

@@ -69,8 +69,10 @@ pub(super) struct Stream {
     pub count: Cell<Option<Count>>,
     /// At a crane, for the commands that come through a host.
     pub last_place: LastPlace,
-    /// It has had no epoch since a switch, when its adapter had refused so many messages.
+    /// It has had no epoch since a switch or the end of a driver's, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
+    /// A driver's epoch has just ended, so the stream may go to the host after this turn.
+    pub awaits_switch: Cell<bool>,
     /// At a crane: its adapter has the stream of another connection.
     pub hidden: Cell<Option<Hidden>>,
     pub tail: Tail,
@@ -175,7 +177,13 @@ impl Stream {
         }
     }
 
-    /// Counts the messages that were refused between two connections' epochs, since a watcher's epoch spans both.
+    /// From now until its next epoch, the count includes what its adapter refuses. A watcher's epoch spans that time.
+    pub fn follow_refused(&self, adapters: &Adapters) {
+        let refused = || adapters.all[self.adapter].failures(self.key).refused;
+        self.refused_before.set(self.count.get().map(|_| refused()));
+    }
+
+    /// Ends that.
     pub fn count_refused(&self, adapters: &Adapters) {
         if let Some(before) = self.refused_before.take() {
             let refused = adapters.all[self.adapter].failures(self.key).refused - before;
@@ -397,6 +405,10 @@ impl<'a> Dispatcher<'a> {
             stream
                 .count
                 .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
+            if self.spells.is_of_drive && stream.direction == Direction::Send {
+                stream.follow_refused(self.adapters);
+                stream.awaits_switch.set(true);
+            }
         }
     }
 

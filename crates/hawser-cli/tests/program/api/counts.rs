@@ -1,6 +1,7 @@
 //! A recorder gets one number for each message of its crane, whatever becomes of the machines between them.
 
 use std::net::UdpSocket;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -34,6 +35,8 @@ const RECORDER: usize = 5;
 
 struct Site {
     camera: Option<Background>,
+    /// How many it has sent.
+    pictures: Arc<AtomicU64>,
     recording: UdpSocket,
     nodes: [Service; 6],
     relay: Service,
@@ -49,6 +52,7 @@ impl Site {
         fixture.run("fleet inventory.toml --out fleet");
         let mut site = Self {
             camera: None,
+            pictures: Arc::default(),
             recording: UdpSocket::bind("127.0.0.1:7430").unwrap(),
             relay: fixture.start(RELAY),
             nodes: std::array::from_fn(|node| start(&fixture, node)),
@@ -58,13 +62,14 @@ impl Site {
         site.command(NORTH, "desk watch desk-0003 crane-0007");
         eventually("the camera has an epoch", || !site.lines(CRANE, "new_epoch").is_empty());
         let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let mut sent = 0u64..;
+        let (mut sent, pictures) = (0u64.., site.pictures.clone());
         site.camera = Some(Background::repeat(move || {
             // Until desk 1 has control, it refuses its commands.
             for port in [7300, 7412] {
                 let message = [RTP_HEADER, &sent.next().unwrap().to_be_bytes()].concat();
                 camera.send_to(&message, ("127.0.0.1", port)).unwrap();
             }
+            pictures.fetch_add(1, Relaxed);
             thread::sleep(Duration::from_millis(2));
         }));
         site.await_pictures();
@@ -319,6 +324,36 @@ fn a_recorder_keeps_its_epoch_through_every_switch_between_a_crane_and_the_copie
     }
     assert_eq!(site.lines(RECORDER, "new_epoch").len(), 1);
     site.expect_every_number_once();
+}
+
+/// The crane stands still, so it reads that the desk has closed the stream, and finds the pictures in one turn.
+#[test]
+fn a_recorder_gets_numbers_for_the_pictures_that_wait_at_a_crane_when_its_driver_reloads() {
+    let inventory = INVENTORY.replace("takeover_after = \"1s\"", "");
+    let Some((mut site, _)) = driven_with(&inventory) else { return };
+    site.await_pictures();
+    let mut last = "\"crane\", deadline = \"1s\"".to_owned();
+    for millis in [900, 800] {
+        let keys = format!("'crane', deadline = '{millis}ms'");
+        site.edit(&std::mem::replace(&mut last, keys.clone()), &keys);
+        site.nodes[CRANE].signal(Signal::STOP);
+        site.nodes[FIRST_DESK].signal(Signal::HUP);
+        // After a longer stall, it would read the pictures before it is through its paths' packets.
+        thread::sleep(Duration::from_millis(50));
+        site.nodes[CRANE].signal(Signal::CONT);
+        (0..2).for_each(|_| site.await_pictures());
+    }
+    site.command(NORTH, "desk release desk-0001");
+    site.await_pictures();
+    site.camera = None;
+    // Only a long stall can have ended its epoch, and the crane then rightly refuses some.
+    let has_one_epoch = site.lines(RECORDER, "epoch_ended").is_empty();
+    site.nodes[CRANE].stop(Signal::TERM);
+    eventually("it has ended", || !site.lines(RECORDER, "epoch_ended").is_empty());
+    let end = site.lines(RECORDER, "epoch_ended").remove(0);
+    if has_one_epoch && end["clean"] == true {
+        assert_eq!(end["next"], site.pictures.load(Relaxed));
+    }
 }
 
 #[test]
