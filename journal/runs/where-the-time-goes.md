@@ -3,7 +3,7 @@
 The main job is a stream, so it has no end to wait for. Its two costs are the processor time of a message, and its delay. The long tail is the messages that miss 60 ms, and the cranes that have them.
 
 `scripts/where-time-goes` made the first table: `250-cranes-both-ways` with rings, for 22 s, on an AMD EPYC virtual machine of 32 cores that ran nothing else. The profile is of five seconds with the fibre cut.
-[The runs on many machines](the-port-at-0.4.md) give the rest. Each column is one run.
+[The runs on many machines](the-port-at-0.4.md) give the rest. Each column is one run. [The whole port's newest tables](where-the-ports-time-goes.md) have each phase and role.
 
 ## One machine, 250 cranes, at 73dcd05f
 
