@@ -53,7 +53,7 @@ Another 22% of the busy time was outside these threads, which includes the netwo
 | of the messages, % | 1.8 | 5.7 | 12 | 23 | 34 | 24 |
 | missed, % | 0.094 | 0.057 | 0.063 | 0.081 | 0.29 | 17 |
 
-A machine works for 42% of its time, and the transport is 37% of that work. So it is full when about 60% is stolen, and over half of its messages then miss.
+A machine works for 42% of its time, and the transport is 38% of that work. So it is full when about 60% is stolen, and over half of its messages then miss.
 It is not uneven work: an end's fuller thread has at most 1.2 times the mean of its two.
 
 **The worst row of our own is the relays'.** Two thirds of their time are the kernel's. They make 0.69 sends a message, of 4 datagrams each, where a centre makes 0.22 of 11.
@@ -65,4 +65,4 @@ The worst had its centre on a machine that lost 51%. Its 12 misses are three fra
 A receiver cannot name a message of which it has heard nothing. The records have only each machine's count, so this is not shown for each message.
 Another 725,737 messages came in time and were then named `late`, and count as missed. All but 2,389 were on machines that needed one that lost over 25%.
 
-**Our mistake.** A run of smaller ports on these machines never began, since copying a file to them took 44 s and its start had passed. That wasted 50 of the 181 core-hours.
+**Our mistake.** A run of smaller ports on these machines never began, since copying a file to them took 44 s and its start had passed. That wasted 46 of the 181 core-hours.
