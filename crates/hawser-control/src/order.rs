@@ -6,7 +6,7 @@
 
 use hawser_wire::format::handshake::{History, Release, ReleaseId, Term};
 use hawser_wire::format::packet::SessionId;
-use hawser_wire::format::record::{Answer, Question, Verb};
+use hawser_wire::format::record::{Answer, Grant, Question, Request, Verb};
 use hawser_wire::{Time, TimeDelta};
 
 /// A reply is taken to have been under way for half its round trip, but no longer than this: the question may have been repeated.
@@ -51,8 +51,8 @@ pub struct Order {
     granted_by: Time,
     inherited_by: Option<Time>,
     taken_over_at: Time,
-    /// The crane's last answer has named a driver.
-    has_driver: bool,
+    /// That of the driver in the crane's last answer.
+    driver: Option<Grant>,
     /// An earlier connection ended at this time, with a take that may have acted.
     in_doubt_until: Time,
     /// The last release that it has had to repeat.
@@ -129,8 +129,11 @@ impl Order {
 
     /// Its host asks the crane this.
     pub fn note_question(&mut self, now: Time, question: &Question) {
-        let grants = question.requests.iter().filter(|it| it.verb.is_command());
-        for request in grants.filter(|it| it.verb != Verb::Watch) {
+        let grants = |it: &&Request| match it.verb {
+            Verb::Repeat => Some(it.grant) == self.driver,
+            verb => matches!(verb, Verb::Control | Verb::Offer),
+        };
+        for request in question.requests.iter().filter(grants) {
             self.granted_by = self.granted_by.max(now - request.age);
         }
     }
@@ -148,13 +151,14 @@ impl Order {
     /// The crane has answered its host.
     pub fn note_answer(&mut self, now: Time, answer: &Answer) {
         let bound = answer.driver.map(|_| latest_of(now, answer.age));
-        (self.inherited_by, self.has_driver) = (self.inherited_by.min(bound), bound.is_some());
+        (self.inherited_by, self.driver) =
+            (self.inherited_by.min(bound), answer.driver.map(|it| it.1));
     }
 
     /// A release stops the crane's driver at once, since the crane may be out of reach. It has then had an effect, even if
     /// the crane turns out to be another console's.
     pub fn release_stops_driver(&self) -> bool {
-        self.has_driver
+        self.driver.is_some()
     }
 
     /// Whether a take may start.
