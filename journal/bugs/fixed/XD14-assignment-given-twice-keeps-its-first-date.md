@@ -13,3 +13,5 @@ Found by the outside test of desks (a model), on real processes.
 **Cost.** It returns one round trip to the crane and one to the desk later.
 
 **Test.** `an_assignment_that_is_given_again_while_it_is_under_way_counts_from_the_second_time`, with an old assignment, an old release, and a takeover in between.
+
+[Compare-and-set](../../decisions/compare-and-set.md) has since replaced this fix, and the test stays.

@@ -8,8 +8,8 @@ Found by the outside test of desks (a model), on real processes.
 
 **Cause.** The host tried again if the desk had had that crane in any mode, and returned the second try's refusal.
 
-**Fix.** It tries again only if the mode was the same, and only a success takes the place of the first outcome.
+**Fix.** A host tries nothing twice. The desk [reserves itself](../../decisions/compare-and-set.md) before the crane is asked, so a desk that has gone gets a refusal, and the driver stays.
 
-**Cost.** Such a command answers `unconfirmed`, so `hawser desk control` does not go on to the next host.
+**Cost.** One round trip to the desk.
 
-**Test.** `an_assignment_that_has_begun_is_not_reported_as_refused_when_its_desk_goes`.
+**Tests.** `an_assignment_whose_desk_goes_is_refused_only_if_the_driver_stays` and `an_assignment_that_a_silent_crane_gets_too_late_leaves_both_desks_as_they_were`.

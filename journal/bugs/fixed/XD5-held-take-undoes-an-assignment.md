@@ -1,15 +1,16 @@
 # XD5. A held take or release undoes a later assignment
 
-Status: open
+Status: fixed
 
 Found by the outside test of desks (a model), on real processes.
 
-**How it shows.** A plain take or a crane's release has a date, and is held up. Meanwhile a desk gets control. The older command then succeeds, and the drive ends. In reverse, an old assignment gives control after a later release and take.
+**How it showed.** A plain take or a crane's release had a date, and was held up. Meanwhile a desk got control. The older command then succeeded, and the drive ended. In reverse, an old assignment gave control after a later release and take.
 
-**Cause.** Takes and releases have one order, at the crane and its consoles, and assignments have another.
+**Cause.** Takes and releases had one order, at the crane and its consoles, and assignments had another.
 
-**What was weighed.** Nothing was built. The crane could count a grant in the age that it tells. But a console asks for that only after the challenge has changed, so each assignment would have to change it, and void all offers. And the crane does not know yet whether a take keeps the driver, so `take --taken` would fail for each crane that gets a desk meanwhile. That needs a second age in the handshake.
+**Fix.** They have [one order](../../decisions/compare-and-set.md). Each grant of control gives the crane a new challenge, and the crane tells its age beside that of its last take. A take that keeps the driver leaves it out.
+The crane's own host judges an assignment against its takes and releases as it writes the question, and a release against its assignments.
 
-**What would fix it.** One revision at the crane, which every command raises and names.
+**Cost.** 8 bytes in a Busy that has a history. A take that follows an assignment within 250 ms needs one more round trip. One whose handshake crosses an assignment fails, even if it keeps the driver.
 
-[Its script](../../../tests/open-bugs/drives/xd5-a-held-take-or-release-undoes-a-later-assignment.py) is expected to fail.
+**Tests.** `no_command_that_was_held_up_undoes_a_later_one_of_any_kind`, and on real processes `a_take_or_a_cranes_release_that_is_delayed_ends_no_later_drive`.

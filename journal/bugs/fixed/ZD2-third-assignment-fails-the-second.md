@@ -13,3 +13,5 @@ Found by the outside test of the fixes of commands (a model), on real processes.
 **Cost.** None.
 
 **Test.** `an_assignment_that_is_given_again_at_any_step_is_confirmed_each_time`.
+
+[Compare-and-set](../../decisions/compare-and-set.md) has since replaced this fix, and the test stays.

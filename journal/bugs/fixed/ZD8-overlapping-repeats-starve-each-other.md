@@ -1,13 +1,15 @@
 # ZD8. Repeats that overlap starve each other
 
-Status: open
+Status: fixed
 
 Found by the outside test of the fixes of commands (a model), on real processes.
 
-**How it shows.** The same release or assignment is given every 60 ms without waiting, to a desk whose round trip is 80 ms. Those of the first 2 s fail, as `unconfirmed` or `not_connected`, although each has acted.
+**How it showed.** The same release or assignment was given every 60 ms without waiting, to a desk whose round trip was 80 ms. Those of the first 2 s failed, although each had acted.
 
-**Cause,** by reading. `Host::start` merges equal commands into one with a new ticket, so an answer to an earlier ticket confirms none.
+**Cause.** The host merged equal commands into one with a new ticket, so an answer to an earlier ticket confirmed none.
 
-**What would fix it.** Nothing was tried. Each command could keep its own ticket.
+**Fix.** Each release has its own number, and the desk names the last that it has obeyed. A desk's assignments take turns, and equal ones that have waited share the next.
 
-[Its script](../../../tests/open-bugs/drives/zd8-overlapping-repeats-starve-each-other.py) is expected to fail.
+**Cost.** An assignment waits for the desk's last one, for up to 2 s if that one's crane is silent.
+
+**Test.** `commands_that_overlap_are_each_done_in_their_time`.

@@ -327,3 +327,57 @@ fn each_command_that_follows_the_answer_to_the_last_is_done() {
         assert_eq!(world.heal(), None);
     }
 }
+
+/// The desk's reload comes at each step of the repeat.
+#[test]
+fn a_repeat_gives_a_desk_no_grant_back_that_it_has_dropped() {
+    for (direct, steps) in ROUTES.into_iter().flat_map(|direct| (0..30).map(move |it| (direct, it)))
+    {
+        let mut world = World::new(1, (1, direct), true);
+        let dropped = world.drive_of(0);
+        world.act(give(0, Command::control(0, 0)));
+        world.step(steps);
+        world.act(Action::Fault(Fault::DeskReloads(0)));
+        for _ in 0..100 {
+            assert_ne!(world.drive_of(0), dropped, "{direct} {steps}");
+            world.step(1);
+        }
+        assert_eq!(world.heal(), None);
+    }
+}
+
+/// The desk has just left a crane that stands still, and the host of its new one does not hear it.
+#[test]
+fn the_word_of_a_desks_crane_confirms_no_release_while_its_former_crane_can_deliver() {
+    for direct in ROUTES {
+        let mut story = Story::with_two_cranes(direct, true);
+        story.cut_from_crane(0);
+        story.act(give(1, Command::control(0, 1)));
+        story.stop_hearing_desk(1);
+        assert_eq!(story.give(1, None, [0, 0]), None);
+        story.fail(Fault::TimePasses);
+        assert_eq!((story.0.heal(), story.0.done()), (None, 2));
+    }
+}
+
+#[test]
+fn a_cranes_release_that_was_held_up_undoes_no_take_although_a_takeover_has_brought_the_crane_back()
+{
+    let mut story = Story(World::new(1, (1, 0), false), vec![Action::Arrive(0)]);
+    story.act(Action::Give(0, Command::Free { crane: 0, host: 0 }, Way::HeldUp));
+    story.act(give(1, Command::Take { crane: 0, host: 1, keeps_driver: false }));
+    story.fail(Fault::Session { crane: 0, host: 0 });
+    assert_eq!((story.0.heal(), story.0.done()), (None, 1));
+}
+
+#[test]
+fn a_cranes_release_that_has_stopped_its_driver_is_not_refused_although_the_host_had_lost_the_crane()
+ {
+    for direct in ROUTES {
+        let mut world = World::new(1, (1, direct), true);
+        world.act(Action::Fault(TAKEOVER));
+        world.act(give(0, Command::Free { crane: 0, host: 0 }));
+        assert_eq!(world.heal(), None);
+        assert!(world.drive_of(0).is_some() || world.counts.answers[0].1 != Outcome::Refused);
+    }
+}

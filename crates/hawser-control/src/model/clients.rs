@@ -28,15 +28,15 @@ pub struct Clients {
     requests: Vec<Request>,
     pub last: Option<Request>,
     /// Until the judge has seen what has come with them.
-    answers: Vec<(usize, Command, Outcome)>,
+    answers: Vec<(Request, Outcome)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Request {
     /// At the judge.
-    place: usize,
-    host: usize,
-    command: Command,
+    pub place: usize,
+    pub host: usize,
+    pub command: Command,
     /// Its date, and when it was really given.
     given: Given,
     has_arrived: bool,
@@ -60,15 +60,15 @@ impl Clients {
         } else {
             outcome
         };
-        self.answers.push((place, request.command, outcome));
+        self.answers.push((request, outcome));
     }
 
     pub fn lose_host(&mut self, host: usize) {
         let lost = self.requests.extract_if(.., |it| it.host == host && it.has_arrived);
-        self.answers.extend(lost.map(|it| (it.place, it.command, Outcome::Unknown)));
+        self.answers.extend(lost.map(|it| (it, Outcome::Unknown)));
     }
 
-    pub fn take_answers(&mut self) -> Vec<(usize, Command, Outcome)> {
+    pub fn take_answers(&mut self) -> Vec<(Request, Outcome)> {
         std::mem::take(&mut self.answers)
     }
 }

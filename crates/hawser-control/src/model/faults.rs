@@ -4,7 +4,7 @@ use hawser_wire::TimeDelta;
 
 use super::judge::{Event, Outcome};
 use super::world::{Action, Clock, HOSTS, HostEnd, ToCrane, ToDesk, World, with_hosts};
-use crate::{COMMAND_WITHIN, Desk, Record, SessionStart};
+use crate::{COMMAND_WITHIN, Cause, Desk, Record, SessionStart};
 
 /// A note outlasts one, and a desk's command too.
 const MOMENT: TimeDelta = TimeDelta::from_millis(300);
@@ -21,6 +21,8 @@ pub enum Fault {
     /// The same, but it ends its sessions first.
     HostStops(usize),
     DeskRestarts(u16),
+    /// A reload moves its ports.
+    DeskReloads(u16),
     /// The host, or else the desk, finds their link down.
     LinkDown {
         host: usize,
@@ -77,7 +79,9 @@ impl World {
         for (host, desk) in Self::links(self.desks.len()) {
             faults.extend([true, false].map(|at_host| Fault::LinkDown { host, desk, at_host }));
             faults.push(Fault::Reloads { host, desk });
-            faults.extend((host == 0).then_some(Fault::DeskRestarts(desk)));
+            faults.extend(
+                [Fault::DeskRestarts(desk), Fault::DeskReloads(desk)].iter().filter(|_| host == 0),
+            );
         }
         actions.extend(faults.into_iter().map(Action::Fault));
     }
@@ -91,7 +95,7 @@ impl World {
                 let (link, own) = self.ends(host, crane);
                 if own.host.replace(host) != Some(host) {
                     own.obeyed = (name, now);
-                    link.console.order.note_takeover(now);
+                    link.console.order.note_takeover(Clock::Host(host).at(now));
                 }
                 link.console.releases = None;
                 self.begin_session(host, crane, SessionStart::Continued);
@@ -120,6 +124,10 @@ impl World {
                     self.link(host, desk).is_broken = true;
                     self.link(host, desk).offers.clear();
                 }
+            }
+            Fault::DeskReloads(desk) => {
+                self.judge.note(Event::Clears(desk));
+                self.desks[usize::from(desk)].release(Cause::HostGone);
             }
             Fault::LinkDown { host, desk, at_host } => {
                 self.link(host, desk).is_down[usize::from(!at_host)] = true;

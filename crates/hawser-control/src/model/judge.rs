@@ -16,6 +16,8 @@ const MOST_OPEN: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
     Done,
+    /// A release with `"connected": false`. Its host has only its own cranes' word, and says nothing of another host's.
+    DoneHere,
     Refused,
     Unknown,
     /// The same, but the assignment gives no control after this answer.
@@ -127,14 +129,23 @@ impl Judge {
         place
     }
 
-    pub fn answer(&mut self, place: usize, outcome: Outcome) {
+    pub fn answer(&mut self, place: usize, host: usize, outcome: Outcome) {
         let (own, bit) = (self.open[place].expect("it was given"), 1 << place);
+        let is_elsewhere =
+            |it: &Reading| own.command.desk().is_some_and(|desk| it.port.is_elsewhere(desk, host));
         match outcome {
+            Outcome::DoneHere if self.readings.iter().any(is_elsewhere) => {
+                let cranes = (0..).zip(self.last.hosts).filter(|it| it.1 == Some(host as u8));
+                let here: Drives = cranes.map(|it| of_crane(it.0)).sum();
+                self.readings.retain(|it| it.acted & bit != 0 || is_elsewhere(it));
+                self.readings.iter_mut().for_each(|it| it.confirm(place, here, here));
+                self.open[place] = Some(Open { is_answered: true, ..own });
+            }
             Outcome::Refused => {
                 self.keep("a refused command has acted", |it| it.begun & bit == 0);
                 self.open[place] = None;
             }
-            Outcome::Done => {
+            Outcome::Done | Outcome::DoneHere => {
                 let is_barred = own.is_barred;
                 let (undoes, is_undone) = (
                     "a command has undone a later one",
@@ -167,10 +178,7 @@ impl Judge {
             Command::Assign { crane, .. } => of_crane(crane),
             _ => Drives::MAX,
         };
-        for reading in &mut self.readings {
-            reading.lingers &= !reading.rules_out[place];
-            reading.trails &= !(reading.rules_out[place] & cut_off);
-        }
+        self.readings.iter_mut().for_each(|it| it.confirm(place, Drives::MAX, cut_off));
         self.open[place] = None;
         for other in self.open.iter_mut().flatten() {
             other.is_barred |= other.yields_to(own);
@@ -394,6 +402,12 @@ impl Reading {
                 self.trails &= !of_crane(crane);
             }
         }
+    }
+
+    /// What the command has ruled out is over, among these drives, and these trails.
+    fn confirm(&mut self, place: usize, drives: Drives, trails: Drives) {
+        self.lingers &= !(self.rules_out[place] & drives);
+        self.trails &= !(self.rules_out[place] & trails);
     }
 
     fn forget(&mut self, place: usize) {

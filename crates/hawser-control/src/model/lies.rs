@@ -27,7 +27,7 @@ fn breach(story: &[Step]) -> Option<&'static str> {
         now += TimeDelta::from_secs(1);
         match *step {
             Give(command) => _ = judge.give(command, now.into()),
-            Answer(place, outcome) => judge.answer(place, outcome),
+            Answer(place, outcome) => judge.answer(place, 0, outcome),
             See(drives, trails) => judge.look(Sight { drives, trails, hosts }, Drives::MAX),
         }
     }

@@ -113,6 +113,12 @@ impl Port {
         drives.sum()
     }
 
+    /// Whether this host has a crane, and the desk has another host's.
+    pub fn is_elsewhere(&self, desk: u16, host: usize) -> bool {
+        let (own, host) = (self.desks[usize::from(desk)], Some(host as u8));
+        self.hosts.contains(&host) && own.is_some_and(|it| self.hosts[usize::from(it.0)] != host)
+    }
+
     /// Its driver becomes a watcher.
     pub fn end_drive(&mut self, crane: u16) {
         let desks = self.desks.iter_mut().flatten();

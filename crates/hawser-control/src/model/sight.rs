@@ -2,9 +2,10 @@
 
 use hawser_wire::{Time, TimeDelta};
 
+use super::clients::Request;
 use super::faults::Fault;
-use super::judge::Sight;
-use super::port::{self, MOST_CRANES, Port};
+use super::judge::{Outcome, Sight};
+use super::port::{self, Command, MOST_CRANES, Port};
 use super::world::{Action, DEADLINE, World};
 use crate::{Drive, Grant, Mode};
 
@@ -73,9 +74,15 @@ impl World {
         });
         self.written.iter().for_each(|it| sight.trails |= port::drive(it.desk, it.crane));
         self.judge.look(sight, steady);
-        for (place, command, outcome) in self.clients.take_answers() {
+        for (Request { place, host, command, .. }, mut outcome) in self.clients.take_answers() {
+            let rules = &self.hosts[host].rules;
+            if let (Command::Release { desk, .. }, Outcome::Done) = (command, outcome)
+                && !(rules.hears_desk(desk) && rules.knows_of_release(desk))
+            {
+                outcome = Outcome::DoneHere;
+            }
             self.counts.answers.push((command, outcome));
-            self.judge.answer(place, outcome);
+            self.judge.answer(place, host, outcome);
         }
     }
 

@@ -34,7 +34,11 @@ pub fn give(host: usize, command: Command) -> Action {
 impl World {
     /// How many commands are done.
     pub fn done(&self) -> usize {
-        self.counts.answers.iter().filter(|it| it.1 == Outcome::Done).count()
+        self.counts
+            .answers
+            .iter()
+            .filter(|it| matches!(it.1, Outcome::Done | Outcome::DoneHere))
+            .count()
     }
 
     pub fn step(&mut self, steps: usize) {
