@@ -27,6 +27,8 @@ pub struct Desk<H> {
     told: (Holding, Option<H>, u64),
     /// No command that it has obeyed was given after this. What an earlier process has had counts from this one's start.
     commanded_by: Time,
+    /// It rises with each command and each reservation.
+    revision: u64,
     reservation: Option<Reservation<H>>,
     hosts: BTreeMap<H, Link>,
     /// What its file calls each host. A reload can give a name another connection.
@@ -98,7 +100,7 @@ struct Reservation<H> {
 impl<H> Default for Desk<H> {
     fn default() -> Self {
         let (holding, route, has_crane, heard, cause, hosts, in_flight) = Default::default();
-        let (commanded_by, reservation, trail, names, served_by) = Default::default();
+        let (commanded_by, revision, reservation, trail, names, served_by) = Default::default();
         let told = (Holding::default(), None, 1);
         Self {
             holding,
@@ -108,6 +110,7 @@ impl<H> Default for Desk<H> {
             cause,
             told,
             commanded_by,
+            revision,
             reservation,
             hosts,
             names,
@@ -254,8 +257,12 @@ impl<H: Copy + Ord> Desk<H> {
     }
 
     fn link(&mut self, host: H) -> &mut Link {
-        let others_by = self.commanded_by;
-        self.hosts.entry(host).or_insert(Link { others_by, ..Link::default() })
+        let new = self.new_link();
+        self.hosts.entry(host).or_insert(new)
+    }
+
+    fn new_link(&self) -> Link {
+        Link { revision: self.revision, others_by: self.commanded_by, ..Link::default() }
     }
 
     fn reserve(&mut self, host: H, turn: Turn, given_by: Time, until: Time) {
@@ -328,9 +335,9 @@ impl<H: Copy + Ord> Desk<H> {
 
     /// All other hosts' commands must be judged anew. A reservation leaves no time behind, since it may come to nothing.
     fn revise(&mut self, by: Option<H>, given_by: Time) {
-        self.commanded_by = self.commanded_by.max(given_by);
+        (self.revision, self.commanded_by) = (self.revision + 1, self.commanded_by.max(given_by));
         for (_, link) in self.hosts.iter_mut().filter(|it| Some(*it.0) != by) {
-            (link.revision, link.others_by) = (link.revision + 1, link.others_by.max(given_by));
+            (link.revision, link.others_by) = (self.revision, link.others_by.max(given_by));
         }
         self.tell_again();
     }
@@ -431,9 +438,8 @@ impl<H: Copy + Ord> Desk<H> {
 
     /// What to tell a host now. The desk `has_epochs` if each of its send streams has one for the route, or for the direct drive.
     pub fn claim(&self, now: Time, host: H, has_epochs: bool) -> Claim {
-        let new = Link { others_by: self.commanded_by, ..Link::default() };
         let Link { ticket, seen, revision, others_by, taken, released, .. } =
-            self.hosts.get(&host).copied().unwrap_or(new);
+            self.hosts.get(&host).copied().unwrap_or(self.new_link());
         let named = self.assignment().into_iter().chain(&self.holding.leaving);
         let is_named = |grant| named.clone().any(|it| Some(it.grant) == grant);
         let left = self.in_flight.iter().filter(|it| !is_named(*it.0));

@@ -88,19 +88,17 @@ impl Host {
     pub fn assign(&mut self, now: Time, id: CommandId, command: Assign) {
         let number = command.desk;
         let verdict = match self.desks.contains_key(&number) {
+            _ if now > command.start_by => Err(Refusal::TooOld),
             true => self.check_parties(&command),
             false => Err(Refusal::DeskUnheard),
         };
-        match verdict {
-            Ok(()) if now <= command.start_by => {
-                let waiting = &mut self.desk(number).waiting;
-                let place =
-                    waiting.partition_point(|it| it.1.given.earliest <= command.given.earliest);
-                waiting.insert(place, (id, command));
-                self.follow(now, number);
-            }
-            verdict => self.answer(id, verdict.and(Err(Refusal::TooOld)).map_err(Failure::from)),
+        if let Err(refusal) = verdict {
+            return self.answer(id, Err(refusal.into()));
         }
+        let waiting = &mut self.desk(number).waiting;
+        let place = waiting.partition_point(|it| it.1.given.earliest <= command.given.earliest);
+        waiting.insert(place, (id, command));
+        self.follow(now, number);
     }
 
     fn check_parties(&self, command: &Assign) -> Result<(), Refusal> {
