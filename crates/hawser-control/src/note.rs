@@ -107,14 +107,14 @@ pub(crate) struct Terms {
     pub service: Option<Service>,
     /// The last grants that their cranes have said they lack.
     pub ended: Vec<Ended>,
-    /// That of the crane of this grant, unless it has been in the host's file since the host started.
+    /// That of the crane of this grant, if the host knows that it has left its file or was added.
     pub stay: Option<(Grant, Stay)>,
 }
 
 /// A crane's time in a host's file. Only the desk knows whether that host was the last to serve it, and in which stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Stay {
-    /// A reload has added the crane. The number differs each time.
+    /// An edit has added the crane. The number differs each time.
     Since(u64),
     Over,
 }

@@ -13,3 +13,5 @@ Found by the outside test of desks (a model), on real processes.
 **Cost.** None.
 
 **Test.** `a_release_that_has_failed_yields_to_a_repeat_also_if_its_host_gets_the_crane_first`.
+
+[Compare-and-set](../../decisions/compare-and-set.md) has since replaced this fix, and the test stays.

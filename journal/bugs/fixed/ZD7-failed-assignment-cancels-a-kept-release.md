@@ -13,3 +13,5 @@ Found by the outside test of the fixes of commands (a model), on real processes.
 **Cost.** None.
 
 **Test.** `a_release_that_has_failed_waits_for_the_desk_through_all_that_does_not_reach_it`.
+
+[Compare-and-set](../../decisions/compare-and-set.md) has since replaced this fix, and the test stays.

@@ -13,7 +13,7 @@ use hawser_wire::{PublicKey, Time, TimeDelta};
 use super::assignments::Stage;
 use super::desks::Ended;
 use super::service::Service;
-use super::{Effect, Host, Refusal};
+use super::{Effect, Host, Refusal, Stays};
 use crate::note::Stay;
 use crate::order::latest_of;
 use crate::{Assignment, Cause, Given, Mode, NOBODY};
@@ -21,7 +21,7 @@ use crate::{Assignment, Cause, Given, Mode, NOBODY};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Crane {
     pub name: String,
-    /// See [`Stay::Since`]. A crane of the host's first file has none.
+    /// See [`Stay::Since`]. A crane that is not known to have been added has none.
     added_by: Option<u64>,
     /// That of its record, once it has answered in the present session.
     pub run: Option<u64>,
@@ -99,12 +99,26 @@ impl Crane {
 impl Host {
     /// Adds a crane, unless it has that already.
     pub fn add_crane(&mut self, number: u16, name: &str) {
-        if self.has_started && !self.cranes.contains_key(&number) {
-            self.last_grant = self.last_grant.wrapping_add(1);
-            self.cranes.entry(number).or_default().added_by = Some(self.last_grant);
+        if !self.cranes.contains_key(&number) {
+            let known = self.first_stays.as_ref().map_or(Some(None), |it| it.get(&number).copied());
+            let added_by = known.filter(|_| !self.has_started).unwrap_or_else(|| {
+                self.last_grant = self.last_grant.wrapping_add(1);
+                Some(self.last_grant)
+            });
+            self.cranes.insert(number, Crane { added_by, ..Crane::default() });
         }
         name.clone_into(&mut self.cranes.entry(number).or_default().name);
         self.offer_question(number);
+    }
+
+    /// What its next run should [recall](Self::recall).
+    pub fn stays(&self) -> Stays {
+        self.cranes.iter().map(|(&number, it)| (number, it.added_by)).collect()
+    }
+
+    /// Call it before any crane is added. One that its last run lacked then counts as added, as by a reload.
+    pub fn recall(&mut self, stays: Stays) {
+        self.first_stays = Some(stays);
     }
 
     /// The crane has left the host's file.

@@ -30,6 +30,9 @@ use self::desks::Desk;
 pub use self::desks::Listing;
 use crate::{Assignment, Cause};
 
+/// The cranes of a host's file, each with the number of its stay there if it is known to have been added.
+pub type Stays = BTreeMap<u16, Option<u64>>;
+
 /// All that one host knows of its cranes and desks, each by its number. Poll its [effects](Self::poll_effect) after each call.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Host {
@@ -40,6 +43,8 @@ pub struct Host {
     last_grant: Grant,
     /// The number of the last question to any crane.
     last_question: u64,
+    /// Those of its last run.
+    first_stays: Option<Stays>,
     /// It has read its first file.
     has_started: bool,
     /// Its file is being read, so a desk that is missing may be about to come.
@@ -86,6 +91,7 @@ impl Host {
             last_command,
             last_grant,
             last_question,
+            first_stays: None,
             has_started,
             is_loading,
             is_stopping,
