@@ -182,7 +182,7 @@ fn an_assignment_that_the_desk_has_dropped_is_not_confirmed() {
             let mut world = World::new(1, (1, direct), false);
             let to = Some((0, Control));
             world.act(give(0, for_desk(0, to)));
-            world.step(steps);
+            world.step(steps, 0);
             let was_confirmed = world.done() == 1;
             world.act(Action::Fault(Fault::DeskRestarts(0)));
             world.act(Action::Reconnect(0, 0));
@@ -250,7 +250,7 @@ fn an_assignment_that_is_given_again_at_any_step_is_confirmed_each_time() {
             let to = Some((0, Control));
             let command = give(0, for_desk(0, to));
             (0..2).for_each(|_| world.act(command));
-            world.step(steps);
+            world.step(steps, 0);
             world.act(command);
             assert_eq!((world.heal(), world.done()), (None, 3), "{direct} {steps}");
         }
@@ -336,11 +336,11 @@ fn a_repeat_gives_a_desk_no_grant_back_that_it_has_dropped() {
         let mut world = World::new(1, (1, direct), true);
         let dropped = world.drive_of(0);
         world.act(give(0, Command::control(0, 0)));
-        world.step(steps);
+        world.step(steps, 0);
         world.act(Action::Fault(Fault::DeskReloads(0)));
         for _ in 0..100 {
             assert_ne!(world.drive_of(0), dropped, "{direct} {steps}");
-            world.step(1);
+            world.step(1, 0);
         }
         assert_eq!(world.heal(), None);
     }
@@ -379,5 +379,17 @@ fn a_cranes_release_that_has_stopped_its_driver_is_not_refused_although_the_host
         world.act(give(0, Command::Free { crane: 0, host: 0 }));
         assert_eq!(world.heal(), None);
         assert!(world.drive_of(0).is_some() || world.counts.answers[0].1 != Outcome::Refused);
+    }
+}
+
+/// The host has read its crane's record, and has yet to hear the desk.
+#[test]
+fn a_client_that_may_change_only_watchers_ends_no_drive_at_a_host_that_has_just_started() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.cut_from_desk(0);
+        story.fail(Fault::HostRestarts(0));
+        story.act(give(0, Command::Release { desk: 0, right: Right::Watchers }));
+        assert!(story.drives_after(&[]));
     }
 }

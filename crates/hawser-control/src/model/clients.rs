@@ -40,6 +40,8 @@ pub struct Request {
     /// Its date, and when it was really given.
     given: Given,
     has_arrived: bool,
+    /// The crane has obeyed the desk that it gives control, at some time since it was given.
+    pub is_obeyed: bool,
 }
 
 impl Clients {
@@ -66,6 +68,18 @@ impl Clients {
     pub fn lose_host(&mut self, host: usize) {
         let lost = self.requests.extract_if(.., |it| it.host == host && it.has_arrived);
         self.answers.extend(lost.map(|it| (it, Outcome::Unknown)));
+    }
+
+    /// Call it after each action.
+    pub fn note_drivers(&mut self, driver_of: impl Fn(u16) -> Option<u16>) {
+        for request in self.requests.iter_mut().chain(self.answers.iter_mut().map(|it| &mut it.0)) {
+            request.is_obeyed |= match request.command {
+                Command::Assign { desk, crane, mode: Mode::Control, .. } => {
+                    driver_of(crane) == Some(desk)
+                }
+                _ => true,
+            };
+        }
     }
 
     pub fn take_answers(&mut self) -> Vec<(Request, Outcome)> {
@@ -142,7 +156,7 @@ impl World {
     /// Returns its place.
     pub fn send(&mut self, host: usize, command: Command, given: Given) -> usize {
         let place = self.judge.give(command, given);
-        let request = Request { place, host, command, given, has_arrived: false };
+        let request = Request { place, host, command, given, has_arrived: false, is_obeyed: false };
         self.clients.requests.push(request);
         self.clients.last = Some(Request { place: 0, ..request });
         place

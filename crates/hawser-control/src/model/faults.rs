@@ -2,7 +2,8 @@
 
 use hawser_wire::TimeDelta;
 
-use super::judge::{Event, Outcome};
+use super::judge::Outcome;
+use super::reading::Event;
 use super::world::{Action, Clock, HOSTS, HostEnd, ToCrane, ToDesk, World, with_hosts};
 use crate::{COMMAND_WITHIN, Cause, Desk, Record, SessionStart};
 

@@ -8,7 +8,7 @@
 //! | `world`, `takes` | the parties, and the wires between them |
 //! | `clients`, `faults` | what can be commanded, and what can go wrong |
 //! | `sight` | what can be seen of all that from outside |
-//! | `port`, `judge` | what commands mean, and whether one order of them explains what was seen |
+//! | `port`, `reading`, `judge` | what commands mean, and whether one order of them explains what was seen |
 //! | `lies` | stories that the judge must reject |
 //! | `chance` | long random stories |
 //! | `stories`, `answers`, `edits` | stories that are too long for the search, and too rare for chance |
@@ -22,6 +22,7 @@ mod judge;
 mod lies;
 mod overlaps;
 mod port;
+mod reading;
 mod refusals;
 mod sight;
 mod stories;
@@ -94,12 +95,7 @@ impl Model for Search {
                 next.world.act(action);
                 next.world.counts = Default::default();
                 if let Action::Give(_, _, Way::HeldUp) = action {
-                    next.stalled |= next
-                        .world
-                        .clients
-                        .held_up()
-                        .map(|it| 1 << Action::Arrive(it).wire())
-                        .sum::<u64>();
+                    next.stalled |= next.world.held_up();
                 }
                 next.world.clients.last.take_if(|_| next.left.commands == 0);
             }
@@ -126,9 +122,39 @@ fn check(world: World, [commands, faults, stalls]: [u8; 3]) {
     }
 }
 
+/// All three are given before any arrives. They arrive in each order, and so many deliveries apart.
+fn check_three(start: World, with_all_rights: bool) {
+    const GAPS: [usize; 3] = [0, 6, 100];
+    const ORDERS: [[usize; 3]; 6] =
+        [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    let mut all = Vec::new();
+    start.commands(with_all_rights, &mut all);
+    all.retain(|it| matches!(it, Action::Give(_, _, Way::HeldUp)));
+    let count = all.len() as u64;
+    chance::for_each(count.pow(3), |number| {
+        let three = [1, count, count * count].map(|it| all[(number / it % count) as usize]);
+        let mut given = start.clone();
+        three.iter().for_each(|&it| given.act(it));
+        for (order, gap) in ORDERS.into_iter().flat_map(|it| GAPS.map(|gap| (it, gap))) {
+            let mut world = given.clone();
+            for place in order {
+                world.act(Action::Arrive(place));
+                world.step(gap, world.held_up());
+            }
+            let direct = start.direct;
+            assert_eq!(
+                world.heal(),
+                None,
+                "direct: {direct:b}: {three:?} as {order:?}, {gap} apart"
+            );
+        }
+    });
+}
+
 #[test]
 fn a_drive_holds_through_any_fault_and_any_command() {
-    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 1]));
+    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 0]));
+    (0..2).for_each(|direct| check(World::new(1, (1, direct), true), [1, 1, 1]));
 }
 
 #[test]
@@ -143,48 +169,26 @@ fn a_first_assignment_holds_through_any_fault() {
 
 #[test]
 fn a_drive_holds_through_any_two_commands() {
-    [0, 3].into_iter().for_each(|direct| check(World::new(1, (2, direct), true), [2, 0, 0]));
+    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [2, 0, 0]));
+    (0..2).for_each(|direct| check(World::new(2, (1, direct), true), [2, 0, 0]));
 }
 
-#[test]
-#[ignore = "it takes minutes"]
-fn larger_bounds_hold() {
-    (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [1, 1, 1]));
-    for bounds in [[1, 1, 2], [1, 2, 0], [2, 1, 0]] {
-        (0..2).for_each(|direct| check(World::new(1, (1, direct), true), bounds));
-    }
-}
-
-/// All three are given before any arrives. They arrive in each order, and so many deliveries apart.
 #[test]
 fn any_three_commands_at_once_hold() {
-    const GAPS: [usize; 3] = [0, 6, 100];
-    const ORDERS: [[usize; 3]; 6] =
-        [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
-    for direct in [0, 3] {
-        let (start, mut all) = (World::new(1, (2, direct), true), Vec::new());
-        start.commands(false, &mut all);
-        all.retain(|it| matches!(it, Action::Give(_, _, Way::HeldUp)));
-        let count = all.len() as u64;
-        chance::for_each(count.pow(3), |number| {
-            let three = [1, count, count * count].map(|it| all[(number / it % count) as usize]);
-            let mut given = start.clone();
-            three.iter().for_each(|&it| given.act(it));
-            for (order, gap) in ORDERS.into_iter().flat_map(|it| GAPS.map(|gap| (it, gap))) {
-                let mut world = given.clone();
-                for place in order {
-                    world.act(Action::Arrive(place));
-                    let held_up =
-                        world.clients.held_up().map(|it| 1 << Action::Arrive(it).wire()).sum();
-                    (0..gap)
-                        .all(|_| world.next_delivery(held_up).map(|it| world.act(it)).is_some());
-                }
-                assert_eq!(
-                    world.heal(),
-                    None,
-                    "{direct}: {three:?} in the order {order:?}, {gap} apart"
-                );
-            }
-        });
+    [0, 3].into_iter().for_each(|direct| check_three(World::new(1, (2, direct), true), false));
+}
+
+#[test]
+#[ignore = "it takes many minutes"]
+fn larger_bounds_hold() {
+    for direct in 0..4 {
+        check(World::new(1, (2, direct), true), [1, 1, 1]);
+        check(World::new(1, (2, direct), true), [2, 0, 1]);
+    }
+    for direct in 0..2 {
+        check_three(World::new(2, (1, direct), true), true);
+        for bounds in [[1, 1, 2], [1, 2, 0], [2, 1, 0]] {
+            check(World::new(1, (1, direct), true), bounds);
+        }
     }
 }

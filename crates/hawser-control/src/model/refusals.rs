@@ -15,7 +15,7 @@ fn an_assignment_whose_desk_goes_is_refused_only_if_the_driver_stays() {
             let mut story = Story(World::new(1, (2, direct), true), Vec::new());
             assert!(story.command(0, 1, Some(Watch)));
             story.0.act(give(0, for_desk(1, Some((0, Control)))));
-            story.0.step(steps);
+            story.0.step(steps, 0);
             story.fail(Fault::DeskRestarts(1));
             assert_eq!(story.0.heal(), None);
             let is_refused = story.0.counts.answers.last().unwrap().1 == Outcome::Refused;

@@ -74,7 +74,14 @@ impl World {
         });
         self.written.iter().for_each(|it| sight.trails |= port::drive(it.desk, it.crane));
         self.judge.look(sight, steady);
-        for (Request { place, host, command, .. }, mut outcome) in self.clients.take_answers() {
+        self.clients.note_drivers(|it| Some(self.cranes[usize::from(it)].record.driver()?.0));
+        for (Request { place, host, command, is_obeyed, .. }, mut outcome) in
+            self.clients.take_answers()
+        {
+            self.judge.demand(
+                is_obeyed || outcome != Outcome::Done,
+                "it is done, and no crane has committed it",
+            );
             let rules = &self.hosts[host].rules;
             if let (Command::Release { desk, .. }, Outcome::Done) = (command, outcome)
                 && !(rules.hears_desk(desk) && rules.knows_of_release(desk))
@@ -86,9 +93,13 @@ impl World {
         }
     }
 
-    /// Returns whether that has brought it to rest.
+    /// Makes so many deliveries on the other wires. Returns whether it has come to rest before.
+    pub fn step(&mut self, steps: usize, stalled: u64) -> bool {
+        (0..steps).any(|_| self.next_delivery(stalled).map(|it| self.act(it)).is_none())
+    }
+
     pub fn deliver(&mut self, stalled: u64) -> bool {
-        (0..MOST_DELIVERIES).any(|_| self.next_delivery(stalled).map(|it| self.act(it)).is_none())
+        self.step(MOST_DELIVERIES, stalled)
     }
 
     /// Gives each crane a host, delivers everything, and lets the commands time out. Returns the first breach of all time.

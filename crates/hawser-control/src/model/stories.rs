@@ -41,8 +41,9 @@ impl World {
             .count()
     }
 
-    pub fn step(&mut self, steps: usize) {
-        (0..steps).for_each(|_| self.next_delivery(0).into_iter().for_each(|it| self.act(it)));
+    /// The wires of the requests that have yet to arrive.
+    pub fn held_up(&self) -> u64 {
+        self.clients.held_up().map(|it| 1 << Action::Arrive(it).wire()).sum()
     }
 }
 
@@ -211,7 +212,7 @@ fn an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_fo
             let mut world = World::new(1, (1, direct), false);
             let to = Some((0, mode));
             world.act(give(0, for_desk(0, to)));
-            world.step(steps);
+            world.step(steps, 0);
             world.act(Action::Fault(Fault::LinkDown { host: 0, desk: 0, at_host: false }));
             assert_eq!(world.heal(), None);
             let has_it = world.desks[0].assignment().is_some();
