@@ -6,17 +6,24 @@ use std::thread;
 use super::faults::Fault;
 use super::world::{Action, World};
 
-/// The cranes, the desks with a bit for each direct one, and whether the first drives.
-type Start = (u16, (u16, u8), bool);
+/// The cranes, the desks with a bit for each direct one, whether the first drives, and whether each host has a crane.
+type Start = (u16, (u16, u8), bool, bool);
+
+fn world_at((cranes, desks, is_driven, is_split): Start) -> World {
+    let world = World::new(cranes, desks, is_driven);
+    if is_split && cranes == 2 { world.split() } else { world }
+}
 
 fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
     let (calm, mildness, mut stalled, mut story) = (dice.u32(4..60), dice.u8(..3), 0, Vec::new());
+    let (races, is_for_desks) = (dice.u32(..3), dice.bool());
     for _ in 0..dice.u32(20..400) {
         let mut actions = Vec::new();
         match dice.u32(..calm) {
             0 => world.commands(true, &mut actions),
             1 => world.faults(&mut actions),
             2 => stalled = dice.u64(..) & dice.u64(..) & dice.u64(..),
+            it if it < 3 + races && it + 1 < calm => world.commands(true, &mut actions),
             _ => world.deliveries(&mut actions),
         }
         // Many faults end a drive, and then no desk has anything to follow.
@@ -27,6 +34,7 @@ fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
             Action::Fault(
                 Fault::CraneRestarts(_) | Fault::DeskRestarts(_) | Fault::Unlisted(_),
             ) => 1,
+            Action::Give(_, command, _) if is_for_desks && command.desk().is_none() => 3,
             _ => 0,
         };
         actions.retain(|it| harshness(it) <= mildness && stalled >> it.wire() & 1 == 0);
@@ -74,8 +82,8 @@ fn shorten(start: &World, mut story: Vec<Action>, breach: &str) -> Vec<Action> {
 fn play(seed: u64) -> (Start, World, Vec<Action>) {
     let mut dice = fastrand::Rng::with_seed(seed);
     let direct = [0, dice.u8(..8), 7][dice.usize(..3)];
-    let start = (dice.u16(1..=2), (dice.u16(1..=3), direct), dice.bool());
-    let mut world = World::new(start.0, start.1, start.2);
+    let start = (dice.u16(1..=2), (dice.u16(1..=3), direct), dice.bool(), dice.u8(..4) > 0);
+    let mut world = world_at(start);
     let story = random_story(&mut world, &mut dice);
     world.heal();
     (start, world, story)
@@ -115,7 +123,7 @@ fn long_random_stories_hold() {
         let tell = |it| {
             let seed = seeds[it as usize].1;
             let (start, _, story) = play(seed);
-            let mut world = World::new(start.0, start.1, start.2);
+            let mut world = world_at(start);
             let story = shorten(&world, story, breach);
             replay(&mut world, &story);
             world.heal();

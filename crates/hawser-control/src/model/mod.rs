@@ -170,7 +170,7 @@ fn a_first_assignment_holds_through_any_fault() {
 #[test]
 fn a_drive_holds_through_any_two_commands() {
     (0..4).for_each(|direct| check(World::new(1, (2, direct), true), [2, 0, 0]));
-    (0..2).for_each(|direct| check(World::new(2, (1, direct), true), [2, 0, 0]));
+    (0..2).for_each(|direct| check(World::new(2, (1, direct), true).split(), [2, 0, 0]));
 }
 
 #[test]
@@ -186,7 +186,8 @@ fn larger_bounds_hold() {
         check(World::new(1, (2, direct), true), [2, 0, 1]);
     }
     for direct in 0..2 {
-        check_three(World::new(2, (1, direct), true), true);
+        check_three(World::new(2, (1, direct), true).split(), true);
+        check(World::new(2, (1, direct), true).split(), [2, 0, 1]);
         for bounds in [[1, 1, 2], [1, 2, 0], [2, 1, 0]] {
             check(World::new(1, (1, direct), true), bounds);
         }

@@ -32,6 +32,13 @@ pub fn give(host: usize, command: Command) -> Action {
 }
 
 impl World {
+    /// The second host gets the second crane.
+    pub fn split(mut self) -> Self {
+        self.act(Action::Fault(Fault::Session { crane: 1, host: 1 }));
+        assert_eq!(self.heal(), None);
+        self
+    }
+
     /// How many commands are done.
     pub fn done(&self) -> usize {
         self.counts
@@ -78,11 +85,8 @@ impl Story {
         self.0.done() > before
     }
 
-    /// The second host gets the second crane.
     pub fn with_two_cranes(direct: u8, is_driven: bool) -> Self {
-        let mut story = Self(World::new(2, (1, direct), is_driven), Vec::new());
-        story.fail(Fault::Session { crane: 1, host: 1 });
-        story
+        Self(World::new(2, (1, direct), is_driven).split(), Vec::new())
     }
 
     /// Whether the first desk drives once these wires, and then all, have come back.
