@@ -1,0 +1,52 @@
+# The model of control is judged by one order of commands
+
+**The problem.** The model checker passed while outside tests found false answers. Its judge read the parties' grants, and had the code's exceptions: it excused commands that overlapped, failed or came with `if_free`. It never asked whether a refusal had changed anything. Takes were faults with no date, and CI searched one command.
+
+**The judge now** sees the answers, whom each crane would obey, and at rest what each desk gets. `port.rs` says what commands mean one at a time, and shares no code with the parties. The story must fit one order of them.
+
+| how to find that order | verdict |
+| --- | --- |
+| try all orders when the story has ended | Not built. Two stories with one state would differ, so the search could merge none |
+| carry every order that still fits, as part of the state | Chosen. With four open commands at most, a random story takes about a millisecond |
+
+## What it allows
+
+Each is in the manual. The first three came from stories that no design can avoid.
+
+- **An unknown command may do a part:** pause or end what it would have ended, and begin nothing. A repeat has no such part.
+- **A release with `"connected": false`** says nothing of another host's crane.
+- **A date that is too early counts against its command,** if either command is a take or the older is a stop.
+- A crane's restart, and its removal from a file, may cost its desks their crane. That a removal *must* end a drive is judged only by the stories in `edits.rs`.
+
+A judge of this kind accepts a host that refuses everything. So a story of 2,000 commands in turn demands that each is done, and `lies.rs` gives the judge eleven lies.
+
+## What it found
+
+**In the rules of bffc3c7e,** 106 of 3,000 random stories failed. That run did not yet allow the parts, and most of its 84 wrong states at rest were those.
+
+| story | bug |
+| --- | --- |
+| a crane's release is held up, a desk gets control, and the release ends that | XD5 |
+| a direct desk drives, and its crane moves before the desk has heard the confirmation | the rest of XD4 |
+| an assignment fails at a host that has just lost the crane, and the desk has lost its former one | XD2's kin |
+| a client that may change only watchers ends a drive | [JM2](../bugs/fixed/JM2-watch-right-ends-a-drive-at-a-new-host.md) |
+
+The finds that had been mended one by one were not put back to see them fail. Their stories are kept, and now pass this judge.
+
+**In [the new rules](compare-and-set.md#wrong-guesses)** it found five more, one of them [old](../bugs/fixed/JM1-refused-release-of-a-crane-stops-its-driver.md).
+
+**Planted faults.** It caught ten of eleven, each a check that was left out: of a desk's revision, a late question, a grant's age, a right, and so on. Four of those were caught only by their own story, and not by 10,000 random ones.
+It missed a desk that lets a second reservation replace the first. That makes an assignment unknown which would have been done, and this judge allows that.
+
+## What CI searches
+
+| commands | faults | stalls | states |
+| --- | --- | --- | --- |
+| 0 | 2 | 1 | 1.7 million |
+| 1 | 1 | 1 | 8.6 million |
+| 1, with two desks | 1 | 0 | 1.2 million |
+| 2 | 0 | 0 | 2.0 million |
+
+Any three commands are also given at once, and arrive in each order at three distances. 20,000 random stories add rights, false dates, retries, edits and cuts. All that takes a minute on five cores.
+
+**Not in the model:** streams, the API's listener, and the handshake of a take, of which it has only the order. `hawser-proto` has its own model of that.
