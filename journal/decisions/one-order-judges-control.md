@@ -11,7 +11,7 @@
 
 ## What it allows
 
-Each is in the manual. The first three came from stories that no design can avoid.
+These are all its exceptions.
 
 - **An unknown command may do a part:** pause or end what it would have ended, and begin nothing. A repeat has no such part.
 - **A release with `"connected": false`** says nothing of another host's crane.
@@ -22,7 +22,7 @@ A judge of this kind accepts a host that refuses everything. So a story of 2,000
 
 ## What it found
 
-**In the rules of bffc3c7e,** 106 of 3,000 random stories failed. That run did not yet allow the parts, and most of its 84 wrong states at rest were those.
+**In the rules of bffc3c7e,** 106 of 3,000 random stories failed. That run did not yet allow the parts, and 84 of them had a wrong state at rest. Most of the fourteen that were read were such parts.
 
 | story | bug |
 | --- | --- |
