@@ -16,7 +16,7 @@ A command is done, refused with no effect, or unknown. `listed_at` is its one pr
 - **A desk believes an end only on the crane's word.** A release goes to the desk, by the same comparison however late it comes. The crane's host also ends the grant at once, if the release follows all that crane's commands.
 
 Gone are `date.rs` with its tolerance and its order of listeners, the late release, the desk's rules for which host to believe, the merging of commands, and the switchboard's retries and sleeps.
-The rules did not get shorter: `hawser-control` has LINES lines outside its model, against 3,468. The daemon's part lost about 100.
+The rules did not get shorter: `hawser-control` has 3,590 lines outside its model, against 3,090. The daemon's part lost about 100.
 
 ## The choices
 
@@ -55,4 +55,11 @@ The strict judge found each of these in the new rules, at rates from 1 in 4,000 
 
 ## Costs
 
-COSTS
+| an assignment | round trips before | now |
+| --- | --- | --- |
+| through a host | one to the crane, then those of the desk's streams and one to confirm | one to the desk comes first, and none is needed to confirm |
+| direct | the desk's handshake beside the offer, the crane's word, and one to confirm | one to the desk and one to the crane come first |
+| a repeat | one to the crane, one to the desk | one more to the desk |
+
+A refusal for another host's command takes two more round trips.
+An assignment waits while its desk is reserved, which after a host's death is up to 2 s. The Question, the Answer, the Busy and the notes have changed, under version 1 of control, which no release has. Nothing stored has changed.

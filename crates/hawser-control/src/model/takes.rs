@@ -150,7 +150,8 @@ impl World {
         let (challenge, console) =
             (SessionId((own.obeyed.0 << 12 | grants) as _), &mut link.console);
         let is_own = own.host == Some(host);
-        if !is_own && !(console.challenge == Some(challenge) && console.order.allows(challenge)) {
+        let is_allowed = console.challenge == Some(challenge) && console.order.allows(challenge);
+        if !(is_own || is_allowed) {
             let (age, grant_age) = (now - own.obeyed.1, Clock::Crane.at(now) - granted_by);
             return Reply::Busy { challenge, asked_at: Clock::Host(host).at(now), age, grant_age };
         }
