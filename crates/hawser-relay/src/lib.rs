@@ -435,10 +435,14 @@ impl Relay {
     pub fn sweep(&mut self, now: Time) {
         let date = self.wall.unix_seconds(now);
         self.slack = None;
+        let mut running = 0;
         self.entries.retain(|_, entry| {
+            let is_whole = self.admission.overload.service(entry.rank) == Service::Everything;
+            running += usize::from(is_whole && entry.is_active() && !entry.is_idle());
             self.slack = self.slack.into_iter().chain(entry.slack()).min();
             entry.expire(now, date, &self.admission, &mut self.server)
         });
+        self.fair_queue.set_sharers(running);
         let is_held_up =
             self.admission.draining && self.entries.values().any(ForwardingEntry::holds_up_a_drain);
         self.drain_held_up_at = is_held_up.then_some(now);

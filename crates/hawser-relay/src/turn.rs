@@ -349,6 +349,7 @@ impl Relay {
                 record.body,
                 record.head.kind.has_symbols(),
             );
+            self.turn_time = self.turn_time + record_time(&mut self.last_len, record);
             let demand = if self.has_many_deferred() { Demand::Honest } else { Demand::Excess };
             return self.admission.overload.count(demand);
         }
@@ -412,7 +413,7 @@ impl Relay {
     /// Gives deferred connections a slice each, writes the sparse repairs that are due, does what
     /// [`poll_transmit`](Self::poll_transmit) does, and starts the next turn.
     ///
-    /// The slices take as long as the rest of the turn did. A stall defers many honest connections together,
+    /// The slices take as long as all the input of the turn would have. A stall defers many honest connections together,
     /// and at one slice in a turn they would never catch up.
     pub fn end_turn(&mut self, now: Time, outbox: &mut Outbox) {
         let (allowed, mut used) = (std::mem::take(&mut self.turn_time), TimeDelta::ZERO);
@@ -438,8 +439,8 @@ impl Relay {
 
     /// Returns the time that it took.
     fn give_slice(&mut self, now: Time, payer: ConnectionId, outbox: &mut Outbox) -> TimeDelta {
-        let mut used = TimeDelta::ZERO;
-        while used < SLICE
+        let (mut used, slice) = (TimeDelta::ZERO, self.fair_queue.slice());
+        while used < slice
             && let Some(((origin, head), bytes)) = self.fair_queue.pop(payer)
         {
             self.deferred_wait = now - origin.arrived;
@@ -450,7 +451,7 @@ impl Relay {
             used = used + time;
         }
         used = used + self.recode_and_charge(now, outbox);
-        if used < SLICE {
+        if used < slice {
             self.fair_queue.remove_if_empty(payer);
         }
         used

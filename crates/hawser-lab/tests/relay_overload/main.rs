@@ -2,6 +2,7 @@
 //!
 //! Each connection has only this one path, so what the relay does not carry is missed.
 
+mod few;
 mod replays;
 mod urgent;
 
