@@ -110,7 +110,7 @@ impl Poller {
             }
         }
         // `epoll_wait` counts in whole milliseconds, so do the sleeping elsewhere.
-        wait_readable([self.epoll.as_fd()], timeout)?;
+        wait_readable([Some(self.epoll.as_fd())], timeout)?;
         // SAFETY: `events` has room for `BATCH`.
         sys::check(unsafe { libc::epoll_wait(epoll, events, BATCH as _, 0) })
     }
@@ -150,14 +150,7 @@ impl Waker {
     /// Sleeps until it is readable, a signal comes or the clock reaches `until`. Returns whether it
     /// is readable.
     pub fn wait(&self, until: Option<u64>) -> bool {
-        wait_readable([self.as_fd()], timeout(clock::now(), until)).is_ok_and(|[own]| own)
-    }
-
-    /// The same, or until `other` is readable. Returns whether only that is.
-    pub fn wait_or(&self, other: impl AsFd, until: u64) -> bool {
-        let readable =
-            wait_readable([self.as_fd(), other.as_fd()], timeout(clock::now(), Some(until)));
-        readable.is_ok_and(|it| it == [false, true])
+        wait_readable([Some(self.as_fd())], timeout(clock::now(), until)).is_ok_and(|[own]| own)
     }
 }
 
@@ -167,12 +160,24 @@ impl AsFd for Waker {
     }
 }
 
+/// Sleeps until one of a few descriptors is readable, a signal comes or the clock reaches `until`. Returns which are
+/// readable. It tightens the calling thread's timer slack.
+///
+/// A [`Poller`] is called back for each datagram that its sockets send or receive. This costs nothing between two waits.
+pub fn wait_for<const N: usize>(fds: [Option<BorrowedFd<'_>>; N], until: Option<u64>) -> [bool; N] {
+    tighten_timer_slack();
+    wait_readable(fds, timeout(clock::now(), until)).unwrap_or([false; N])
+}
+
 fn wait_readable<const N: usize>(
-    fds: [BorrowedFd<'_>; N],
+    fds: [Option<BorrowedFd<'_>>; N],
     timeout: Option<libc::timespec>,
 ) -> io::Result<[bool; N]> {
-    let mut entries =
-        fds.map(|fd| libc::pollfd { fd: fd.as_raw_fd(), events: libc::POLLIN, revents: 0 });
+    let mut entries = fds.map(|fd| libc::pollfd {
+        fd: fd.map_or(-1, |it| it.as_raw_fd()),
+        events: libc::POLLIN,
+        revents: 0,
+    });
     let timeout = timeout.as_ref().map_or(ptr::null(), ptr::from_ref);
     // SAFETY: there are `N` entries, and the timeout and mask are valid or null.
     sys::check(unsafe { libc::ppoll(entries.as_mut_ptr(), N as _, timeout, ptr::null()) })?;

@@ -87,6 +87,11 @@ impl<L: Copy> BatchQueue<L> {
         true
     }
 
+    /// Whether it is readable, without a system call.
+    pub fn has_any(&self) -> bool {
+        !self.waiting.lock().is_empty()
+    }
+
     /// Replaces the contents of `batch` with everything that is waiting, by swapping the buffers.
     pub fn take(&self, batch: &mut Packed<L>) {
         batch.clear();
