@@ -272,7 +272,7 @@ impl Relay {
             return Err(DropReason::Overloaded);
         }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        let intake = entry.admit(now, origin, record, &mut self.tokens)?;
+        let intake = entry.admit(now, (origin, self.revision), record, &mut self.tokens)?;
         let author = intake.author;
         let out = &mut sending!(self, now, outbox);
         if kind == Kind::Status {

@@ -116,6 +116,13 @@ impl ForwardingEntry {
         self.flows.iter().position(|it| it.key == key)
     }
 
+    /// What a flow has found out about the records of this trunk. It holds for control packets too.
+    pub(super) fn intake_of_flows(&self, revision: Revision, trunk: TrunkId) -> Option<Intake> {
+        let flow =
+            self.flows.iter().find(|it| (it.key.revision, it.key.trunk) == (revision, trunk));
+        flow.map(|it| it.intake)
+    }
+
     /// Forgets the flow that was just added, if what was decided for it holds for only one record.
     pub fn drop_last_flow(&mut self) {
         self.flows.pop();

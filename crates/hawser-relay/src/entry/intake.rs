@@ -5,7 +5,7 @@ use hawser_wire::format::Kind;
 use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
 use hawser_wire::{Console, DropReason, Rate, Role, Time, TimeDelta};
 
-use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry};
+use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Revision};
 use crate::Origin;
 use crate::tokens::{Limits, TokenIndex, Tokens};
 
@@ -56,22 +56,28 @@ impl ForwardingEntry {
     pub fn admit(
         &mut self,
         now: Time,
-        origin: &Origin,
+        (origin, revision): (&Origin, Revision),
         record: Record<'_>,
         tokens: &mut Tokens,
     ) -> Result<Intake, DropReason> {
-        let author = self.author_in(origin.trunk).ok_or(DropReason::UnknownConnection)?;
-        let end = &mut self.ends[author.0];
-        let from = end.attachment.as_ref().ok_or(DropReason::UnknownConnection)?;
-        let intake = Intake {
+        let known = self.intake_of_flows(revision, origin.trunk);
+        let intake = known.or_else(|| self.find_intake(origin, tokens));
+        let intake = intake.ok_or(DropReason::UnknownConnection)?;
+        let (end, limits) = (&mut self.ends[intake.author.0], tokens.limits(intake.token));
+        intake.admit(now, (origin, record.body.len()), end, limits).map(|()| intake)
+    }
+
+    fn find_intake(&mut self, origin: &Origin, tokens: &mut Tokens) -> Option<Intake> {
+        let author = self.author_in(origin.trunk)?;
+        let End { attachment, own_rate, .. } = &mut self.ends[author.0];
+        let from = attachment.as_ref()?;
+        own_rate.set_rate(from.report.rate);
+        Some(Intake {
             author,
             token: tokens.find_or_add(from.claims, origin.path),
             overhead: counted_size(from.address, 0),
             useful_for: EncodingWindow::duration_for(from.report.horizon).max(FORWARD_BACKLOG),
-        };
-        end.own_rate.set_rate(from.report.rate);
-        let limits = tokens.limits(intake.token);
-        intake.admit(now, (origin, record.body.len()), end, limits).map(|()| intake)
+        })
     }
 
     /// The end that a record is for, and its head from here on. The responder names a console, and an
