@@ -88,6 +88,8 @@ type EntryKey = (ConnectionId, u8);
 /// A driver that can fall behind also calls [`begin_batch`](Self::begin_batch) and
 /// [`note_busy_time`](Self::note_busy_time).
 pub struct Relay {
+    /// Trial.
+    pub steps: u32,
     server: TrunkServer,
     entries: FxHashMap<EntryKey, ForwardingEntry>,
     tokens: Tokens,
@@ -141,6 +143,7 @@ impl Relay {
             max_entries: config.max_connections.saturating_add(STANDBY_ENTRIES),
             recode: config.recode,
             server,
+ steps: 0,
             entries: FxHashMap::default(),
             tokens: Tokens::default(),
             revision: Revision::default(),
@@ -272,7 +275,7 @@ impl Relay {
             return Err(DropReason::Overloaded);
         }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        let intake = entry.admit(now, (origin, self.revision), record, &mut self.tokens)?;
+        let intake = entry.admit(now, (origin, if self.steps & 8 != 0 {self.revision} else {Revision(u64::MAX)}), record, &mut self.tokens)?;
         let author = intake.author;
         let out = &mut sending!(self, now, outbox);
         if kind == Kind::Status {
