@@ -275,7 +275,7 @@ impl Relay {
             return Err(DropReason::Overloaded);
         }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        let intake = entry.admit(now, (origin, if self.steps & 8 != 0 {self.revision} else {Revision(u64::MAX)}), record, &mut self.tokens)?;
+        let intake = entry.admit(now, (origin, self.revision), record, &mut self.tokens)?;
         let author = intake.author;
         let out = &mut sending!(self, now, outbox);
         if kind == Kind::Status {
