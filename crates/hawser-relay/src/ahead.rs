@@ -31,7 +31,7 @@ impl Ahead {
     }
 
     /// Call it before the first of these runs is handled.
-    pub fn read(&mut self, runs: &[Received<'_>], entries: &mut Entries, steps: u32) {
+    pub fn read(&mut self, runs: &[Received<'_>], entries: &mut Entries) {
         self.coming.clear();
         for (index, run) in runs.iter().enumerate() {
             let Ok(Header { connection, path, towards, .. }) = Header::parse(run.bytes) else {
@@ -41,7 +41,6 @@ impl Ahead {
             let mut named = 0_u32;
             for record in run.datagrams().flat_map(records).take(MOST_RECORDS) {
                 let member = record.head.member;
-                if steps > 999 && named == 1 << connection.member() && member == connection.member() { break; }
                 if named >> member & 1 == 0 {
                     named |= 1 << member;
                     let key = (connection.group().connection(member), path as u8);
@@ -52,7 +51,7 @@ impl Ahead {
         self.coming.retain(|(_, key, author)| {
             let Some(entry) = entries.get_mut(key) else { return false };
             prefetch(entry);
-            let is_cold = entry.note_fetch(*author, self.turn) || steps < 999;
+            let is_cold = entry.note_fetch(*author, self.turn);
             if is_cold {
                 entry.footprint(*author).prepare();
             }

@@ -88,8 +88,6 @@ type EntryKey = (ConnectionId, u8);
 /// A driver that can fall behind also calls [`begin_batch`](Self::begin_batch) and
 /// [`note_busy_time`](Self::note_busy_time).
 pub struct Relay {
-    /// Trial.
-    pub steps: u32,
     server: TrunkServer,
     entries: FxHashMap<EntryKey, ForwardingEntry>,
     tokens: Tokens,
@@ -143,7 +141,6 @@ impl Relay {
             max_entries: config.max_connections.saturating_add(STANDBY_ENTRIES),
             recode: config.recode,
             server,
- steps: 0,
             entries: FxHashMap::default(),
             tokens: Tokens::default(),
             revision: Revision::default(),

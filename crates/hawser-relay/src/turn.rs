@@ -101,7 +101,7 @@ impl Relay {
         loop {
             let mut runs = ArrayVec::<_, RUNS_AT_ONCE>::new();
             runs.extend(datagrams.by_ref().take(RUNS_AT_ONCE));
-            self.ahead.read(&runs, &mut self.entries, self.steps);
+            self.ahead.read(&runs, &mut self.entries);
             for (index, run) in runs.iter().enumerate() {
                 self.ahead.fetch(index, &self.entries);
                 self.take_run(now, run, outbox);

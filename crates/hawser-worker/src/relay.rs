@@ -106,8 +106,6 @@ impl RelayNode {
         self.relay.note_busy_time(ended, ended - began, || host.run_time());
         let is_behind = self.has_urgent || self.relay.is_behind();
         let due = if is_behind { Some(ended) } else { self.relay.next_wakeup() };
-        let is_near = (next.earliest - ended) * 3 / if self.relay.steps & 16 != 0 {2} else {1} < next.earliest - self.turn_began;
-        let next = if is_near { Next { earliest: ended, ..next } } else { next };
         due.into_iter().fold(next, Next::or_at)
     }
 
