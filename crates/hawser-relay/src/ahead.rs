@@ -17,22 +17,14 @@ type Entries = FxHashMap<EntryKey, ForwardingEntry>;
 /// Nothing that it reads is authentic yet, so it looks at no more records than these in one run.
 const MOST_RECORDS: usize = 128;
 
+/// Whose records the coming runs say they have, with the index of each run.
 #[derive(Default)]
-pub struct Ahead {
-    /// Whose records the coming runs say they have, with the index of each run.
-    coming: VecDeque<(usize, EntryKey, Role)>,
-    /// Counts the turns, and wraps. What a turn has fetched is still in the cache for that end's later runs.
-    turn: u8,
-}
+pub struct Ahead(VecDeque<(usize, EntryKey, Role)>);
 
 impl Ahead {
-    pub fn begin_turn(&mut self) {
-        self.turn = self.turn.wrapping_add(1);
-    }
-
     /// Call it before the first of these runs is handled.
-    pub fn read(&mut self, runs: &[Received<'_>], entries: &mut Entries) {
-        self.coming.clear();
+    pub fn read(&mut self, runs: &[Received<'_>], entries: &Entries) {
+        self.0.clear();
         for (index, run) in runs.iter().enumerate() {
             let Ok(Header { connection, path, towards, .. }) = Header::parse(run.bytes) else {
                 continue;
@@ -44,24 +36,21 @@ impl Ahead {
                 if named >> member & 1 == 0 {
                     named |= 1 << member;
                     let key = (connection.group().connection(member), path as u8);
-                    self.coming.push_back((index, key, towards.peer()));
+                    self.0.push_back((index, key, towards.peer()));
                 }
             }
         }
-        self.coming.retain(|(_, key, author)| {
-            let Some(entry) = entries.get_mut(key) else { return false };
-            prefetch(entry);
-            let is_cold = entry.note_fetch(*author, self.turn);
-            if is_cold {
+        for (_, key, author) in &self.0 {
+            if let Some(entry) = entries.get(key) {
+                prefetch(entry);
                 entry.footprint(*author).prepare();
             }
-            is_cold
-        });
+        }
     }
 
     /// Call it before the run with this `index` is handled. It fetches what the next needs.
     pub fn fetch(&mut self, index: usize, entries: &Entries) {
-        while let Some((_, key, author)) = self.coming.pop_front_if(|it| it.0 <= index + 1) {
+        while let Some((_, key, author)) = self.0.pop_front_if(|it| it.0 <= index + 1) {
             entries.get(&key).into_iter().for_each(|it| it.footprint(author).fetch());
         }
     }

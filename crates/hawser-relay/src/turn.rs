@@ -101,7 +101,7 @@ impl Relay {
         loop {
             let mut runs = ArrayVec::<_, RUNS_AT_ONCE>::new();
             runs.extend(datagrams.by_ref().take(RUNS_AT_ONCE));
-            self.ahead.read(&runs, &mut self.entries);
+            self.ahead.read(&runs, &self.entries);
             for (index, run) in runs.iter().enumerate() {
                 self.ahead.fetch(index, &self.entries);
                 self.take_run(now, run, outbox);
@@ -435,7 +435,6 @@ impl Relay {
         self.server.send_heartbeats(now, SOCKET, outbox);
         self.fair_queue.begin_turn();
         self.initials.begin_turn();
-        self.ahead.begin_turn();
     }
 
     /// Returns the time that it took.

@@ -12,11 +12,6 @@ impl ForwardingEntry {
         &self.footprints[author as usize]
     }
 
-    /// Returns whether it is the first in this `turn`.
-    pub fn note_fetch(&mut self, author: Role, turn: u8) -> bool {
-        std::mem::replace(&mut self.fetched_in[author as usize], turn) != turn
-    }
-
     /// Call it at each hop report. Little of that memory ever moves.
     pub fn note_footprint(
         &mut self,

@@ -53,9 +53,8 @@ pub struct ForwardingEntry {
     flows: Vec<Flow>,
     /// The time of its flows' records that the fair queue has not been told of.
     pub uncharged: TimeDelta,
-    /// For the records of each role, and the turn in which each was last fetched.
+    /// For the records of each role.
     footprints: [Footprint; 2],
-    fetched_in: [u8; 2],
 }
 
 struct End {
@@ -80,9 +79,8 @@ struct End {
 
 impl ForwardingEntry {
     pub fn new(rank: Rank) -> Self {
-        let (reservation, timer, flows, uncharged, footprints, fetched_in) = Default::default();
-        let ends = Vec::with_capacity(2);
-        Self { rank, ends, reservation, timer, flows, uncharged, footprints, fetched_in }
+        let (reservation, timer, flows, uncharged, footprints) = Default::default();
+        Self { rank, ends: Vec::with_capacity(2), reservation, timer, flows, uncharged, footprints }
     }
 
     /// The end that holds the token for this role and console.
