@@ -3,7 +3,7 @@
 ## The problem
 
 In `250-cranes-both-ways` the relays take 8.6 µs a message, which is 1.02 of 0.3.0's time. The aim is 0.66. At full size 35% of that is our code, 35% sending, 24% reading and 5% waking.
-**These steps gain about 2% together, so the aim is missed.**
+**These steps gain about 1.5% together, so the aim is missed.**
 
 ## What a relay does
 
@@ -29,7 +29,7 @@ The builds had no link-time optimisation, and each step had one run. Switches th
 | **no epoll set:** four descriptors in one `ppoll` | -1.4 | 0.0 | -0.5 | kept |
 | **a busy thread reads after its rest without asking** | -0.8 | -0.3 | -0.6 | kept |
 | **a control record takes its token from a flow** | -0.6 | -0.4 | -0.4 | kept |
-| **a pass in the last third of a turn begins the next** | -1.7 | has no passes | -0.5 | kept |
+| a pass in the last third of a turn begins the next | -1.7 | has no passes | -0.5 | see below |
 | the same in the last two thirds, beside that | -0.3 | | +0.2 | |
 | an end's state is fetched once in a turn | -0.2 | +0.2 | 0.0 | |
 | to look ahead only at the first records of a lone trunk's run | +0.1 | +0.5 | +0.3 | |
@@ -41,6 +41,9 @@ The builds had no link-time optimisation, and each step had one run. Switches th
 
 An epoll set is also called back for each datagram that arrives. In the lab the sender pays for that, and on a real host the interrupt does, so the first row leaves it out. It was not measured.
 The quiet relay of the cut fibre may take 2% more with `ppoll`, which is twice its noise.
+
+**The turn that begins with a pass** ("Begin a relay's turn with a pass that comes near its time") failed `a_relay_keeps_its_bars`. With 10 ms stolen in 30, its own seed missed 1.26% for a limit of 1,
+and after an overload the worst stream was a hair under its limit on two seeds. That test [passes by luck](a-relays-wake-ups.md#what-failed), so it may be chance. The gain was too small to find out, and the step was taken back.
 
 **A run in one piece of memory** costs the kernel 313 to 331 ns a datagram, and 51 pieces cost 352 to 369, in three runs of a small program. To copy them together first takes 372 to 409.
 A record's place cannot be known before the run's longest is, so the gain of under 1% was left.

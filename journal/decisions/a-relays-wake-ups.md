@@ -77,7 +77,7 @@ The kept rule was not timed itself. It also applies to a lone path with under 20
 
 ## Not built
 
-The first two [were built later](a-relays-crossings.md).
+The first two [were tried later](a-relays-crossings.md).
 
 - **A turn that begins with a pass,** if that comes near its time. It would save a third of the wake-ups, or about 2% at full size (estimated).
 - **No poll after a steady rest,** which is 1%.

@@ -20,8 +20,6 @@ const URGENT_PASSES: u8 = 4;
 /// Between shorter turns it passes nothing on. That would save a command little, and take a twelfth of a busy thread's time:
 /// see `journal/decisions/a-relays-wake-ups.md`.
 const LEAST_PASSING_TURN: TimeDelta = TimeDelta::from_millis(1);
-/// After a pass within this part of the turn from its end, the next turn begins at once. That saves a sleep.
-const NEAR_PARTS: u64 = 3;
 /// It reads so much from the urgent socket for each batch from the other, which has about as much.
 const URGENT_ROOM: usize = 256 << 10;
 /// A shorter datagram takes as much of a socket's room as one of this length.
@@ -108,9 +106,7 @@ impl RelayNode {
         self.relay.note_busy_time(ended, ended - began, || host.run_time());
         let is_behind = self.has_urgent || self.relay.is_behind();
         let due = if is_behind { Some(ended) } else { self.relay.next_wakeup() };
-        let is_near = next.earliest - ended < (next.earliest - self.turn_began) / NEAR_PARTS;
-        let earliest = if is_near { next.earliest.min(ended) } else { next.earliest };
-        due.into_iter().fold(Next { earliest, ..next }, Next::or_at)
+        due.into_iter().fold(next, Next::or_at)
     }
 
     /// Reads from the urgent socket and then a batch from the other, as far as they have any. A false claim of urgency
