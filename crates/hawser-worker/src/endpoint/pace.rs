@@ -61,8 +61,7 @@ impl Pace {
         });
         let reading = match slack.has_urgent_input {
             true => Some(turn_for(slack.least(), LONGEST_AT_AN_END)),
-            // In a burst of losses it reads by the holes.
-            false => slack.usual_receiving.map(patient_reading),
+            false => slack.receiving.map(patient_reading),
         };
         let from_zero = |length: Option<TimeDelta>| length.map(|it| Time::default() + it);
         self.slacks.set(handle.0, from_zero(slack.least()));
@@ -175,7 +174,7 @@ mod tests {
 
     fn both_ways() -> Slack {
         let [sending, receiving] = [13, 30].map(|it| Some(TimeDelta::from_millis(it)));
-        Slack { sending, receiving, usual_receiving: receiving, ..Slack::default() }
+        Slack { sending, receiving, ..Slack::default() }
     }
 
     #[test]
@@ -214,14 +213,7 @@ mod tests {
     #[test]
     fn a_stream_with_little_slack_is_read_often() {
         let receiving = Some(TimeDelta::from_millis(2));
-        let slack = Slack { receiving, usual_receiving: receiving, ..both_ways() };
-        assert_eq!(intervals(&mut busy(slack)), [400, 400]);
-    }
-
-    #[test]
-    fn a_repaired_message_does_not_make_it_read_sooner() {
-        let receiving = Some(TimeDelta::from_millis(2));
-        assert_eq!(intervals(&mut busy(Slack { receiving, ..both_ways() })), [1_250, 2_500]);
+        assert_eq!(intervals(&mut busy(Slack { receiving, ..both_ways() })), [400, 400]);
     }
 
     #[test]
