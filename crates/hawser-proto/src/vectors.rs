@@ -232,6 +232,13 @@ fn the_responders_frames() {
     let frames = [StreamFrame::Count { number: STREAM, counted }];
     assert_frames("driven-frames", &Control { handover, ..control.clone() }, &frames);
 
+    let end = hawser_wire::EarlierEnd { epoch: 7, session: 9, confirmed: Seq(3), next: Seq(300) };
+    let frames = [
+        StreamFrame::Earlier { number: STREAM, end },
+        StreamFrame::Checked { number: STREAM, next: Seq(70) },
+    ];
+    assert_frames("accounting-frames", &control, &frames);
+
     let token: Token = BASE64.encode(vector("token")).parse().unwrap();
     let proof = ControlProof::new(&token.key, 0x2222_2222_2222_2222, 300, CONSOLE);
     let handover = HandoverFrames { proof: Some((PATH, proof)), ..Default::default() };

@@ -30,6 +30,7 @@ pub mod work_budget;
 
 pub use drops::*;
 pub use format::count::{Count, Counted};
+pub use format::earlier::EarlierEnd;
 pub use format::handshake::CONTROL_VERSION;
 pub use format::handshake::{ControlState, Term};
 pub use format::hop::VERSION as PROTOCOL_VERSION;

@@ -17,7 +17,7 @@ use crate::fixture::{Fixture, Program, Service};
 use crate::test_network::CONSOLE;
 
 /// A console that sends through a ring, and a crane with a bare gateway, or with this `output`.
-fn files(output: Option<&str>) -> (Fixture, SocketAddr) {
+pub fn files(output: Option<&str>) -> (Fixture, SocketAddr) {
     let fixture = Fixture::in_memory();
     let (path, reader) = (reserve_address(), reserve_address());
     let bare = receives("stop", reader, LONG).replace("framed = true", "");
@@ -34,15 +34,15 @@ fn files(output: Option<&str>) -> (Fixture, SocketAddr) {
     (fixture, reader)
 }
 
-struct Console {
-    service: Service,
-    sender: Sender,
-    epoch: Epoch,
+pub struct Console {
+    pub service: Service,
+    pub sender: Sender,
+    pub epoch: Epoch,
     _program: Endpoint,
 }
 
 impl Console {
-    fn start(fixture: &Fixture) -> Self {
+    pub fn start(fixture: &Fixture) -> Self {
         let service = fixture.start("endpoint console.toml");
         let _program = Endpoint::attach(fixture.runtime_directory().join("console.sock")).unwrap();
         let sender = _program.peers()[0].sender("stop").unwrap();
@@ -50,7 +50,7 @@ impl Console {
     }
 
     /// Sends so many, and waits until its counters show that.
-    fn send(&self, count: u64, is_done: impl Fn(EndpointStatus) -> bool) {
+    pub fn send(&self, count: u64, is_done: impl Fn(EndpointStatus) -> bool) {
         (0..count).for_each(|_| _ = self.sender.send(b"stop").unwrap());
         eventually("they are counted", || is_done(status(self.service.pid())));
     }

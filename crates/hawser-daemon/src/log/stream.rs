@@ -36,6 +36,12 @@ const GATHER_FOR: (TimeDelta, TimeDelta) = (TimeDelta::from_millis(20), TimeDelt
 const TARGET_CHANGE: f64 = 1.25;
 const PROMISED_MISSED_PPM: u32 = 1_000;
 
+const NO_NOTES: (Fault, &str) = (
+    Fault::StateNotSaved,
+    "there is no room for this service's notes, so a crash would leave messages with no number; \
+     make room in its runtime directory or /dev/shm, and restart it",
+);
+
 /// Writes one stream's events to the log.
 pub(crate) struct StreamLog {
     logger: Logger,
@@ -228,8 +234,18 @@ impl StreamLog {
         self.logger.write(Some(&self.queue.name), event);
     }
 
+    /// Logs numbers of an earlier epoch whose outcome nobody knows.
+    pub fn write_unknown(&mut self, epoch: Epoch, numbers: Range<Seq>) {
+        if self.changes.allows(now()) {
+            self.write_earlier(super::Event::Unreported(super::Numbers::new(epoch, numbers)));
+        }
+    }
+
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
+        if self.notebook.as_ref().is_some_and(Notebook::take_failure) {
+            self.write_alarm(NO_NOTES);
+        }
         if self.held.front().is_none() && !self.share.is_in_use() {
             return;
         }

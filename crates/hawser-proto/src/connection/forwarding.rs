@@ -120,6 +120,12 @@ impl Connection {
         self.receivers.checked(now, epoch)
     }
 
+    /// No message of a receive stream's epoch before `next` will yet be named as late. Once this has been called, the
+    /// sender counts the later ones neither as received nor as passed on.
+    pub fn set_checked(&mut self, epoch: Epoch, next: hawser_wire::Seq) {
+        self.receivers.set_checked(epoch, next);
+    }
+
     /// Whether a receive stream's latest epoch has an [origin](crate::Epoch::origin), and not random bits in its place.
     pub fn has_origin(&self, stream: StreamId) -> bool {
         self.receivers.has_origin(stream)

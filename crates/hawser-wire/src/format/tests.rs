@@ -117,6 +117,11 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             counted: crate::Counted::Elsewhere(crate::Count { run: 9, before: 300 }),
         },
         StreamFrame::Unseen { number },
+        StreamFrame::Checked { number, next: Seq(300) },
+        StreamFrame::Earlier {
+            number,
+            end: crate::EarlierEnd { epoch: 7, session: 9, confirmed: Seq(3), next: Seq(300) },
+        },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,

@@ -17,6 +17,7 @@ mod adapter;
 mod attached;
 mod changing;
 mod closed;
+mod cursor;
 mod event;
 mod events;
 mod instant;

@@ -28,6 +28,7 @@
 //! | 96 | service | not zero once a send stream's successor has an epoch |
 //! | 128 | program | that ring's tail |
 //! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
+//! | 160, 168 | program | an epoch and its next number, where its last ring ended with its service. The service zeroes the first when it has both |
 //! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
 //! | 512 | both | a send stream's epoch plus its next number, or 1 after its end |
 //! | 4,096 | service | its ring: the capacity and 72 KiB more. A send stream's has only events, and a capacity of 64 KiB. The file's size gives the capacity |
@@ -54,9 +55,10 @@ use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use hawser_io::SharedMemory;
-use hawser_proto::{Rate, TimeDelta};
+use hawser_proto::{Epoch, Rate, Seq, TimeDelta};
 
 pub use self::bell::{Bell, MOST_SLOTS, Sleeper};
 pub use self::inlet::{Inlet, Intook};
@@ -83,6 +85,8 @@ const MISS_RING: usize = 1 << 18;
 const MOST_MIB: usize = 16;
 /// One record of an application sheds at most so many messages.
 pub(crate) const MOST_SHED: u64 = 1 << 16;
+/// An application is not believed that it has had so many numbers in one epoch.
+const MOST_NUMBERS: u64 = 1 << 48;
 /// The page at the start, with the positions and the [`Word`]s.
 const HEADER: usize = 4096;
 /// The offset of the [`Numbering`], which has a cache line of its own.
@@ -132,6 +136,10 @@ pub enum Word {
     LentFor = 144,
     /// From the application: its sends that have failed.
     Refused = 152,
+    /// From the application: the first word of its [place](StreamMemory::set_last_place).
+    LastEpoch = 160,
+    /// From the application: the second.
+    LastNext = 168,
 }
 
 impl StreamMemory {
@@ -183,6 +191,20 @@ impl StreamMemory {
     /// That of a send stream.
     pub fn numbering(&self) -> Numbering<'_> {
         Numbering(self.memory.word(NUMBERING))
+    }
+
+    /// Tells the service how far the application had sent or read when the last service died. Call it before a send.
+    pub fn set_last_place(&self, (epoch, next): (Epoch, Seq)) {
+        self.word(Word::LastNext).store(next.0, SeqCst);
+        self.word(Word::LastEpoch).store(epoch.0, SeqCst);
+    }
+
+    /// What the application has told in that way. It is given once.
+    pub fn take_last_place(&self) -> Option<(Epoch, Seq)> {
+        let epoch = Some(self.word(Word::LastEpoch).load(SeqCst)).filter(|&it| it != 0)?;
+        self.word(Word::LastEpoch).store(0, SeqCst);
+        let next = Some(self.word(Word::LastNext).load(SeqCst)).filter(|&it| it < MOST_NUMBERS)?;
+        Some((Epoch(epoch), Seq(next)))
     }
 
     /// Frees the pages, although the application may still have them mapped.

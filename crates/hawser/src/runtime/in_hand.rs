@@ -3,9 +3,7 @@
 //! Those that certainly never left are lost. An adapter that [notes each hand-over](super::Adapter::notes_hand_overs)
 //! shows which they are, and names the others itself. With any other adapter all are in doubt, and the log says so.
 
-use std::ops::Range;
-
-use hawser_proto::{Epoch, Seq};
+use hawser_proto::Epoch;
 
 use super::{Note, NoteKind, Notebook};
 
@@ -32,7 +30,7 @@ pub(super) fn sort_out(notebook: &Notebook, end: &Note) {
     }
     may_have_left.sort_by_key(|it| it.start);
     let (gaps, mut next) = (gaps_of(notebook), in_hand.start);
-    gaps.take(NoteKind::End);
+    take_gaps(notebook, epoch);
     for run in may_have_left.into_iter().filter(|it| !it.is_empty()) {
         // In an ordered stream, a gap has had its report before the next message.
         if marks & HAS_HAD_GAPS != 0 && next < run.start {
@@ -43,14 +41,13 @@ pub(super) fn sort_out(notebook: &Notebook, end: &Note) {
     end.set(next..next);
 }
 
-/// Those that [`sort_out`] has found in this epoch, in order. They are given only once.
-pub(super) fn take_gaps(notebook: &Notebook, epoch: Epoch) -> Vec<Range<Seq>> {
+/// Those that [`sort_out`] has found in this epoch, in order.
+pub(super) fn take_gaps(notebook: &Notebook, epoch: Epoch) -> Vec<Note> {
     let notes = gaps_of(notebook).take(NoteKind::End);
-    let (own, others): (Vec<_>, _) = notes.into_iter().partition(|it| it.epoch() == epoch);
+    let (mut own, others): (Vec<_>, _) = notes.into_iter().partition(|it| it.epoch() == epoch);
     others.into_iter().for_each(Note::keep);
-    let mut gaps = Vec::from_iter(own.iter().map(Note::numbers));
-    gaps.sort_by_key(|it| it.start);
-    gaps
+    own.sort_by_key(Note::place);
+    own
 }
 
 fn gaps_of(notebook: &Notebook) -> Notebook {

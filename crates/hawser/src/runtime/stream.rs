@@ -4,19 +4,19 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Count, Counted, Epoch, Event, Footprint,
-    Priority, Scope, StreamId, StreamRank, Texts, Time, TimeDelta, Vitals,
+    Connection, ConnectionEvent, ConnectionStats, Count, Counted, EarlierEnd, Epoch, Event,
+    Footprint, Priority, Scope, Seq, StreamId, StreamRank, Texts, Time, TimeDelta, Vitals,
 };
 use slab::Slab;
 
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
+use super::checked_to::CheckedTo;
 use super::clock::now;
 use super::hidden::Hidden;
-use super::last_place::LastPlace;
 use super::link_word::LinkWord;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
-use super::tail::Tail;
+use super::tail::{Fate, Tail};
 use crate::config::{ConsoleNames, Direction};
 use crate::recorder::StreamMeter;
 use crate::stats::{ClockSettings, Failures, ProtocolStats, StreamSnapshot};
@@ -67,8 +67,7 @@ pub(super) struct Stream {
     pub epoch: Cell<Option<Epoch>>,
     /// The place of a send stream's present or next epoch, unless its messages are another's.
     pub count: Cell<Option<Count>>,
-    /// At a crane, for the commands that come through a host.
-    pub last_place: LastPlace,
+    pub checked_to: CheckedTo,
     /// It has had no epoch since a switch or the end of a driver's, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
     /// A driver's epoch has just ended, so the stream may go to the host after this turn.
@@ -94,6 +93,7 @@ impl Stream {
             id: self.id,
             takes_from: Some(Time::default()),
             frame: Default::default(),
+            earlier_end: None,
         };
         SendStream { key: self.key, empty_at, inbox, sink }
     }
@@ -168,13 +168,19 @@ impl Stream {
     fn report_gap(&self, connection: &mut Connection, adapters: &mut Adapters) {
         if let Some(epoch) = self.epoch.get()
             && let Some(Counted::First(first)) = connection.poll_count(epoch)
-            && let Some((last, end)) = self.last_place.advance(epoch, first)
+            && let Some((last, end)) = self.tail.set_place(epoch, first)
         {
-            for numbers in self.tail.take_unreported(last, end) {
-                adapters.all[self.adapter].flush();
-                adapters.all[self.adapter].handle_lost_after_end(self.key, last, numbers);
-            }
+            self.report_end(adapters, last, end);
         }
+    }
+
+    /// Returns whether this receive stream has had that epoch.
+    fn report_end(&self, adapters: &mut Adapters, epoch: Epoch, next: Seq) -> bool {
+        let adapter = &mut adapters.all[self.adapter];
+        self.tail.report_end(epoch, next, |numbers| {
+            adapter.flush();
+            adapter.handle_lost_after_end(self.key, epoch, numbers);
+        })
     }
 
     /// From now until its next epoch, the count includes what its adapter refuses. A watcher's epoch spans that time.
@@ -213,13 +219,20 @@ impl Stream {
     }
 
     /// The adapter must have had all events of its latest epoch.
-    pub fn tell_checked(&self, connection: &Connection, adapters: &mut Adapters, now: Time) {
+    pub fn tell_checked(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
         if let Some(checked) = self.epoch.get().and_then(|it| connection.checked(now, it)) {
             let adapter = &mut adapters.all[self.adapter];
             // The adapter is about to forget its notes of these numbers.
             self.tail.close_gaps(checked.next);
-            self.tail.settle(adapter.undelivered(self.key));
+            let undelivered = adapter.undelivered(self.key);
+            self.tail.settle(undelivered);
             adapter.note_checked(self.key, checked);
+            // A forwarder's check can stay open, and what it confirms is only passed on.
+            if !self.is_switched && self.origin.get().is_none() {
+                let held_from = undelivered.and_then(|it| it.held_from);
+                let next = self.checked_to.advance(now, checked, held_from);
+                next.into_iter().for_each(|it| connection.set_checked(checked.epoch, it));
+            }
         }
     }
 
@@ -236,9 +249,24 @@ impl Stream {
     /// Has a send stream's next epoch tell the peer how the last one ended, if that may not know.
     pub fn tell_earlier_end(&self, connection: &mut Connection) {
         if self.direction == Direction::Send
-            && let Some((epoch, next)) = self.tail.earlier()
+            && let Some((epoch, next)) = self.tail.latest()
         {
             connection.tell_earlier_end(&self.name, epoch, next);
+        }
+    }
+
+    /// Has a send stream's present epoch tell its peer all the ends that this is owed.
+    fn tell_owed_ends(&self, connection: &mut Connection) {
+        for end in self.tail.owed() {
+            connection.tell_unconfirmed_end(now(), self.id, end);
+        }
+    }
+
+    /// Its application has given out the numbers before `next` in an epoch that has ended, maybe in another run.
+    pub fn raise_end(&self, connection: &mut Connection, epoch: Epoch, next: Seq) {
+        if self.tail.raise_end(epoch, next) {
+            connection.tell_earlier_end_soon(now(), (self.id, &self.name), epoch, next);
+            self.tell_owed_ends(connection);
         }
     }
 
@@ -315,6 +343,10 @@ impl<'a> Dispatcher<'a> {
                 self.adapters.all[stream.adapter].note_session_end(stream.key);
             }
         }
+        if let Some(session) = connection.poll_session_start() {
+            let own = self.streams.iter().filter(|it| self.is_last_receiver(it.1));
+            own.for_each(|(_, it)| it.tail.begin_session(session));
+        }
         if let Some(answer) = connection.poll_answer() {
             self.adapters.all.iter_mut().for_each(|it| it.handle_answer(self.peer, answer));
         }
@@ -330,16 +362,44 @@ impl<'a> Dispatcher<'a> {
         if !self.spells.is_of_drive {
             self.report_earlier_ends(connection);
         }
+        while let Some((id, end)) = connection.poll_unconfirmed_end() {
+            self.report_unconfirmed(id, end);
+        }
+    }
+
+    /// A switchboard passes its numbers on, and a desk finds its gaps in the count.
+    fn is_last_receiver(&self, stream: &Stream) -> bool {
+        stream.direction == Direction::Receive && !stream.is_switched && !self.spells.is_of_drive
+    }
+
+    fn report_unconfirmed(&mut self, id: StreamId, end: EarlierEnd) {
+        let (epoch, mut streams) = (Epoch(end.epoch), self.streams.iter().map(|it| it.1));
+        // A stream that is closing may still have that epoch.
+        if !streams.clone().any(|it| it.tail.is_in(epoch))
+            && let Some(stream) = streams.find(|it| it.id == id && self.is_last_receiver(it))
+        {
+            self.flush();
+            let adapter = &mut self.adapters.all[stream.adapter];
+            stream.tail.report_unconfirmed(end, |fate, numbers| match fate {
+                Fate::Lost => adapter.handle_lost_after_end(stream.key, epoch, numbers),
+                Fate::Unknown => adapter.handle_unknown(stream.key, epoch, numbers),
+            });
+        }
     }
 
     /// Reports the last numbers of these streams' earlier epochs, which the peer of this connection has told.
     pub fn report_earlier_ends(&mut self, connection: &mut Connection) {
         while let Some((epoch, next)) = connection.poll_earlier_end() {
-            for (_, stream) in self.streams {
-                for numbers in stream.tail.take_unreported(epoch, next) {
-                    self.flush();
-                    self.adapters.all[stream.adapter]
-                        .handle_lost_after_end(stream.key, epoch, numbers);
+            self.flush();
+            // A desk's count has the name of its first epoch with a host, which no crane has had.
+            let total = Count { run: epoch.0, before: next.0 };
+            let is_over = |desk| connection.record().is_some_and(|it| !it.allows(desk));
+            for (_, stream) in self.streams.iter().filter(|it| it.1.direction == Direction::Receive)
+            {
+                if !stream.report_end(self.adapters, epoch, next)
+                    && let Some((last, end)) = stream.tail.end_of_run(total, is_over)
+                {
+                    stream.report_end(self.adapters, last, end);
                 }
             }
         }
@@ -393,6 +453,15 @@ impl<'a> Dispatcher<'a> {
         self.prepare_for_epoch(scope, change, connection);
         self.follow_count(scope, change, connection);
         self.dispatch(scope, Event::Connection(change));
+        if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change)
+            && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
+            && stream.direction == Direction::Send
+            && !(stream.is_switched || self.spells.is_of_drive)
+            && let Some(address) = connection.session_of(id, epoch)
+        {
+            stream.tail.set_address(address);
+            stream.tell_owed_ends(connection);
+        }
         if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =
             (scope, change)
             && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
@@ -402,6 +471,9 @@ impl<'a> Dispatcher<'a> {
                 stream.tail.raise_end(epoch, numbered);
             }
             stream.tell_earlier_end(connection);
+            // Its successor may have begun.
+            let same = self.streams.iter().filter(|it| it.1.name == stream.name);
+            same.for_each(|(_, it)| it.tell_owed_ends(connection));
             stream
                 .count
                 .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
@@ -444,7 +516,7 @@ impl<'a> Dispatcher<'a> {
             stream.tell_checked(connection, self.adapters, now());
             stream.epoch.set(Some(epoch));
             stream.origin.set(connection.has_origin(id).then(|| epoch.origin()));
-            stream.tail.may_have_more.set(stream.origin.get().is_some() && !stream.is_switched);
+            stream.tail.use_session(connection.session_of(id, epoch).map(|it| it.0));
             let bond = self.spells.bond(stream.origin.get());
             self.adapters.all[stream.adapter].set_terms(
                 stream.key,
@@ -471,11 +543,10 @@ impl<'a> Dispatcher<'a> {
                 self.flush();
                 stream.pass_count(connection, self.adapters);
             }
-            (ConnectionEvent::EpochEnded { epoch, next, .. }, Direction::Receive, false)
+            (ConnectionEvent::EpochEnded { .. }, Direction::Receive, false)
                 if stream.origin.get().is_some() =>
             {
                 stream.report_gap(connection, self.adapters);
-                stream.last_place.note_end(epoch, next);
             }
             _ => {}
         }

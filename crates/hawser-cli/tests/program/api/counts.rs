@@ -229,6 +229,21 @@ fn commands_that_a_takeover_a_take_or_a_drain_cuts_off_get_numbers_at_their_cran
 }
 
 #[test]
+fn what_goes_through_a_host_counts_as_passed_on_and_never_as_received() {
+    let Some(site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    for (node, name) in [(FIRST_DESK, "commands"), (CRANE, "video")] {
+        let counts = || {
+            let all = status(site.nodes[node].pid());
+            let own = all.streams().filter(|it| it.name == name).map(|it| &it.messages);
+            own.fold([0; 2], |sum, it| [sum[0] + it.peer_received, sum[1] + it.passed_on])
+        };
+        eventually("some are confirmed", || counts() != [0; 2]);
+        assert_eq!(counts()[0], 0, "{name}");
+    }
+}
+
+#[test]
 fn a_desk_whose_reloads_open_its_port_anew_gets_a_number_for_each_message() {
     let Some(site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
     let mut last = "name = \"video\"".to_owned();

@@ -42,6 +42,8 @@ struct Source {
     slot: Option<u32>,
     /// A time at which none of the messages was waiting yet, if any are.
     empty_at: Option<Time>,
+    /// It has sent nothing yet, and may still tell where its last ring has ended.
+    is_new: bool,
     /// The session that waits for its end.
     leaving: Option<SyncSender<Answer>>,
 }
@@ -66,6 +68,7 @@ impl Inflow {
             memory: memory.clone(),
             slot: None,
             empty_at: None,
+            is_new: true,
             leaving: None,
         });
         if self.is_closed {
@@ -137,6 +140,10 @@ impl Inflow {
         outflow: &mut Outflow,
     ) -> bool {
         let Self { intake, next, source: Some(source), .. } = self else { return true };
+        if source.is_new {
+            source.is_new = !source.inlet.has_news();
+            source.memory.take_last_place().into_iter().for_each(|it| sink.raise_end(it.0, it.1));
+        }
         let empty_at = source.empty_at.unwrap_or_else(hawser::now);
         let outcome = source.inlet.feed(sink, next, empty_at, scratch, |it| match it {
             Intook::Shed(first, count) => {

@@ -343,6 +343,14 @@ impl Adapter for RingAdapter {
         self.take_in(stream, false);
     }
 
+    fn note_earlier_ends(&mut self, key: StreamKey, ends: &[(Epoch, Seq)]) {
+        self.entry(key).outflow.set_earlier_ends(ends);
+    }
+
+    fn handle_unknown(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
+        self.entry(key).outflow.log_unknown(epoch, numbers);
+    }
+
     fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
         self.entry(key).outflow.report(StreamEvent::LostAfterEnd(epoch, numbers));
     }

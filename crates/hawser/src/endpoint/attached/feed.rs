@@ -30,6 +30,8 @@ pub(in crate::endpoint) struct Feed {
     released: u64,
     /// The messages of the present epoch that it has read of. If the service dies, this says how that has ended.
     tally: Option<Tally>,
+    /// While there is none: the last epoch that it has read of, and the number up to which it has.
+    reached: Option<(Epoch, Seq)>,
     /// Where a receive stream names the messages that it has missed.
     misses: Writer,
 }
@@ -66,7 +68,19 @@ impl Feed {
             voided: 0,
             released: 0,
             tally: None,
+            reached: None,
         }
+    }
+
+    /// Tells the service where the last ring has ended, so that what lay beyond gets its numbers.
+    pub fn resume(&mut self, place: (Epoch, Seq)) {
+        self.memory.set_last_place(place);
+        self.reached = Some(place);
+    }
+
+    /// After its [last events](Self::last_events): where it has ended, if its service has not closed it.
+    pub fn cut_off_at(&self) -> Option<(Epoch, Seq)> {
+        self.reached.filter(|_| !self.is_closed())
     }
 
     pub fn has_news(&self) -> bool {
@@ -207,6 +221,7 @@ impl Feed {
         let gap = |(start, end)| StreamEvent::lost(std::mem::replace(&mut next, end)..start);
         let mut events = Vec::from_iter(beyond.into_iter().map(gap));
         let (next, confirmed) = sent.map_or((next, next), |sent| (sent, Seq(0)));
+        self.reached = Some((epoch, next));
         events.push(StreamEvent::Connection(ConnectionEvent::EpochEnded {
             epoch,
             next,
@@ -246,9 +261,16 @@ impl Feed {
             ) => tally.add(among.clone()),
             (&Some(Label::NewEpoch(epoch, next)), tally) => *tally = Some(Tally::new(epoch, next)),
             (
-                Some(Label::Event(_, StreamEvent::Connection(ConnectionEvent::EpochEnded { .. }))),
+                &Some(Label::Event(
+                    _,
+                    StreamEvent::Connection(ConnectionEvent::EpochEnded { epoch, next, .. }),
+                )),
                 tally,
-            ) => *tally = None,
+            ) => (*tally, self.reached) = (None, Some((epoch, next))),
+            (Some(Label::Event(_, StreamEvent::LostAfterEnd(epoch, numbers))), _) => {
+                let goes_on = |it: &&mut (Epoch, Seq)| it.0 == *epoch && numbers.contains(&it.1);
+                self.reached.iter_mut().filter(goes_on).for_each(|it| it.1 = numbers.end);
+            }
             _ => {}
         }
         Ok(label)
@@ -264,6 +286,11 @@ impl Outlet {
     /// The stream has moved to another worker, which may not have seen the last messages.
     pub fn set_doorbell(&mut self, doorbell: Doorbell) {
         self.doorbell = doorbell;
+        self.doorbell.ring();
+    }
+
+    /// Has the stream fed.
+    pub fn ring(&self) {
         self.doorbell.ring();
     }
 

@@ -18,6 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use self::later::Later;
 pub use self::loan::Loan;
 use super::attached::Feed;
+use super::cursor::Cursor;
 use super::events::Queue;
 use super::sender::Outgoing;
 use super::unread::{Header, Item, Unread};
@@ -72,6 +73,8 @@ struct State {
     /// A send stream's last ring while its epoch's end is still to come, and the number that was next there.
     replaced_feed: Option<(Feed, Seq)>,
     later: Later,
+    /// Where its last ring ended with its service, until the next has been told.
+    cut_off_at: Option<(Epoch, Seq)>,
     /// The number that was next when a send stream's last epoch ended.
     numbered: Option<Seq>,
     /// At a linked endpoint: the deadline of a receive stream's latest epoch.
@@ -408,6 +411,16 @@ impl Stream {
             state.numbered = numbered;
         }
         state.tell(StreamEvent::Connection(event));
+    }
+
+    /// At a linked endpoint: reports what the last run's reader never read, and notes how far this one's has come.
+    pub(super) fn follow_reader(&self, cursor: Cursor, ends: &[(Epoch, Seq)]) {
+        let mut state = self.lock();
+        for (epoch, numbers) in cursor.never_read(ends) {
+            state.tell(StreamEvent::LostAfterEnd(epoch, numbers));
+        }
+        state.unread.cursor = Some(cursor);
+        self.list(&mut state);
     }
 
     pub(super) fn numbered(&self) -> Option<Seq> {

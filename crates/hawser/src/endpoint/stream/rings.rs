@@ -55,13 +55,17 @@ impl Stream {
 
     pub(in crate::endpoint) fn set_rings(
         &self,
-        feed: Feed,
+        mut feed: Feed,
         outlet: Option<Outlet>,
         is_stopping: &AtomicBool,
     ) {
         let mut state = self.lock();
         if !is_stopping.load(SeqCst) && !state.is_closing {
             state.unread.more_room = state.unread.more_room.max(2 * feed.most_unread());
+            if let Some(place) = state.cut_off_at.take() {
+                feed.resume(place);
+                outlet.iter().for_each(Outlet::ring);
+            }
             state.feed = Some(feed);
             self.outgoing().map(|outgoing| outgoing.set_outlet(outlet));
         }
@@ -116,6 +120,7 @@ impl Stream {
         let mut state = self.lock();
         self.outgoing().map(|outgoing| outgoing.set_outlet(None));
         state.read_replaced_feed(true);
+        state.cut_off_at = None;
         if state.feed.take().is_some() {
             state.unread.end_ring();
             state.unread.give_up_messages(now());
@@ -170,6 +175,7 @@ impl Stream {
             state.unread.abandon(now(), epoch);
         }
         feed.last_events(sent).into_iter().for_each(|event| state.tell(event));
+        state.cut_off_at = feed.cut_off_at();
         if sent.is_none() && feed.is_closed() {
             state.unread.keep_account();
             state.ended_feeds.push_back((state.unread.ring, feed));

@@ -126,7 +126,7 @@ impl Host {
     pub(super) fn check_drive(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let peer = self.peers.get(handle);
         if let Some(crane) = peer.drive_of {
-            self.peers.get(crane).report_earlier_ends(peer, connection, &mut self.adapters);
+            self.peers.get(crane).report_earlier_ends(connection, &mut self.adapters);
         }
         self.drives_due.extend(peer.drive_of.or(peer.drives.as_ref().map(|_| handle)));
         let Some(driver) = peer.drives.as_ref().and_then(|it| it.driver) else { return };
@@ -240,11 +240,7 @@ impl Worker {
         self.host.peers.get(crane).follow_desk(NOBODY, &mut self.host.adapters);
         self.hang_up(handle);
         let Host { peers, adapters, .. } = &mut self.host;
-        peers.get(crane).report_earlier_ends(
-            peers.get(handle),
-            self.endpoint.connection_mut(handle),
-            adapters,
-        );
+        peers.get(crane).report_earlier_ends(self.endpoint.connection_mut(handle), adapters);
         for name in self.host.peers.get(handle).shown_streams() {
             self.switch(&name, handle, crane);
         }

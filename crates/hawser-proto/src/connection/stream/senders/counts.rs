@@ -1,8 +1,8 @@
-//! Tells the peer where an epoch stands in its stream's count.
+//! Tells the peer where an epoch stands in its stream's count, and how earlier ones have ended.
 
 use hawser_wire::format::control::StreamFrame;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{Counted, Seq, StreamId, Time, TimeDelta};
+use hawser_wire::{Counted, EarlierEnd, Seq, StreamId, Time, TimeDelta};
 
 use super::Senders;
 
@@ -12,24 +12,47 @@ const REPEAT_FOR: TimeDelta = TimeDelta::from_secs(1);
 pub(super) struct Told {
     stream: StreamId,
     number: StreamNumber,
-    counted: Counted,
+    word: Word,
     /// The epoch's next number when it was set.
     next: Seq,
     until: Time,
 }
 
+#[derive(Clone, Copy)]
+enum Word {
+    Count(Counted),
+    End(EarlierEnd),
+}
+
+impl Word {
+    /// A newer word replaces one about the same epoch.
+    fn earlier_epoch(self) -> Option<u64> {
+        if let Self::End(it) = self { Some(it.epoch) } else { None }
+    }
+}
+
 impl Senders {
     /// See [`Connection::set_count`](crate::Connection::set_count).
     pub fn set_count(&mut self, now: Time, stream: StreamId, counted: Counted) {
+        self.tell(now, stream, Word::Count(counted));
+    }
+
+    /// See [`Connection::tell_unconfirmed_end`](crate::Connection::tell_unconfirmed_end).
+    pub fn tell_end(&mut self, now: Time, stream: StreamId, end: EarlierEnd) {
+        self.tell(now, stream, Word::End(end));
+    }
+
+    fn tell(&mut self, now: Time, stream: StreamId, word: Word) {
         let open = self.position(stream).and_then(|it| self.senders[it].stream());
         let told = open.map(|it| Told {
             stream,
             number: it.parameters.number,
-            counted,
+            word,
             next: it.next_seq(),
             until: now + REPEAT_FOR,
         });
-        self.counts.retain(|it| it.stream != stream);
+        self.counts
+            .retain(|it| (it.stream, it.word.earlier_epoch()) != (stream, word.earlier_epoch()));
         self.counts.extend(told);
     }
 
@@ -46,10 +69,10 @@ impl Senders {
         let is_due = move |told: &&Told| {
             self.epoch_of(told).is_some_and(|it| now < told.until || it.next_seq() > told.next)
         };
-        self.counts
-            .iter()
-            .filter(is_due)
-            .map(|it| StreamFrame::Count { number: it.number, counted: it.counted })
+        self.counts.iter().filter(is_due).map(|&Told { number, word, .. }| match word {
+            Word::Count(counted) => StreamFrame::Count { number, counted },
+            Word::End(end) => StreamFrame::Earlier { number, end },
+        })
     }
 
     fn epoch_of(&self, told: &Told) -> Option<&super::SendStream> {

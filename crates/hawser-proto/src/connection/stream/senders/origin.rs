@@ -106,6 +106,12 @@ impl Senders {
         Some(self.senders[self.position(stream)?].stream()?.next_seq())
     }
 
+    /// A send stream's epoch, and the first number of that which the peer has not accounted for.
+    pub fn confirmed(&self, stream: StreamId) -> Option<(crate::Epoch, Seq)> {
+        let open = self.senders[self.position(stream)?].stream()?;
+        Some((open.parameters.epoch, open.tally().confirmed()))
+    }
+
     pub fn is_upstream_down(&self) -> bool {
         self.senders.iter().filter_map(|it| it.origin.as_ref()).any(|it| it.upstream.is_down)
     }

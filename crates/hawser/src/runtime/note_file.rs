@@ -1,0 +1,131 @@
+//! The file that has an endpoint's [notes](super::notes). It outlasts the process, but not a boot.
+//!
+//! It is in memory. If there is no room for that, it is in the state directory, under a name that has the boot's.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use hawser_io::{SharedMemory, boot_id, open_boot_file, remove_boot_file};
+
+/// The file grows by so many bytes, which is a multiple of every size of page.
+pub(super) const CHUNK: usize = 64 << 10;
+
+/// It is locked against other processes.
+pub(super) struct NoteFile {
+    place: Place,
+    file: File,
+    /// It is never mapped, since a dead process's mappings would hold the lock until the kernel has freed them.
+    lock: File,
+}
+
+enum Place {
+    Memory(String),
+    Disk(PathBuf),
+}
+
+impl NoteFile {
+    pub fn open(name: &str, state_directory: Option<&Path>) -> Option<Self> {
+        let in_memory = Self::at(Place::Memory(name.into()));
+        // A process that runs has it.
+        if in_memory.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock) {
+            return None;
+        }
+        let (in_memory, boot) = (in_memory.ok(), boot_id());
+        let is_new = in_memory.as_ref().is_none_or(|it| it.chunks() == 0);
+        let in_memory = in_memory.and_then(Self::with_room);
+        let path =
+            state_directory.zip(boot).map(|(it, boot)| it.join(format!("{name}-{boot:032x}")));
+        match (in_memory, path) {
+            (Some(file), Some(path)) if is_new => file.take_over(&path),
+            (None, Some(path)) => {
+                remove_those_of_other_boots(&path, name);
+                fs::create_dir_all(state_directory?).ok()?;
+                Self::at(Place::Disk(path)).ok()?.with_room()
+            }
+            (file, _) => file,
+        }
+    }
+
+    pub fn chunks(&self) -> usize {
+        self.file.metadata().map_or(0, |it| it.len() as usize / CHUNK)
+    }
+
+    /// The chunk with this index, which is added if the file does not have it.
+    pub fn map(&self, index: usize) -> Option<SharedMemory> {
+        SharedMemory::of_own_file(self.file.as_fd(), index * CHUNK, CHUNK).ok()
+    }
+
+    pub fn remove(self) {
+        match &self.place {
+            Place::Memory(name) => remove_boot_file(name),
+            Place::Disk(path) => _ = fs::remove_file(path),
+        }
+    }
+
+    fn at(place: Place) -> io::Result<Self> {
+        let open = || match &place {
+            Place::Memory(name) => open_boot_file(name, true),
+            Place::Disk(path) => File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(path),
+        };
+        let (lock, file) = (open()?, open()?);
+        lock.try_lock()?;
+        Ok(Self { place, file, lock })
+    }
+
+    fn with_room(self) -> Option<Self> {
+        if self.map(0).is_none() {
+            self.remove();
+            return None;
+        }
+        Some(self)
+    }
+
+    /// Moves into memory what an earlier run has left on the disk. If that does not fit, it stays there.
+    fn take_over(mut self, path: &Path) -> Option<Self> {
+        let Ok(mut old) = File::open(path) else { return Some(self) };
+        if io::copy(&mut old, &mut self.file).is_err() {
+            self.remove();
+            return Self::at(Place::Disk(path.into())).ok();
+        }
+        fs::remove_file(path).ok();
+        Some(self)
+    }
+}
+
+/// A child that has been forked has the same lock.
+impl Drop for NoteFile {
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
+}
+
+fn remove_those_of_other_boots(own: &Path, name: &str) {
+    let entries = own.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
+    let others = entries.filter(|it| it.file_name().to_string_lossy().starts_with(name));
+    others.map(|it| it.path()).filter(|it| it != own).for_each(|it| _ = fs::remove_file(it));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The kernel closes a dead process's descriptors first, and frees its memory later.
+    #[test]
+    fn a_mapping_that_outlasts_its_run_does_not_keep_the_next_from_the_file() {
+        let name = format!("hawser-notes-of-a-test-{}", std::process::id());
+        let mut first = NoteFile::open(&name, None).unwrap();
+        assert!(NoteFile::open(&name, None).is_none(), "it runs");
+        let _mapping = first.map(0).unwrap();
+        [first.file, first.lock] = [(); 2].map(|()| File::open("/dev/null").unwrap());
+        NoteFile::open(&name, None).unwrap().remove();
+    }
+}
