@@ -64,8 +64,8 @@ pub struct SendStats {
     pub received: u64,
     /// Messages that are only known to have gone into the peer's gateway socket or tunnel in time.
     pub passed_on: u64,
-    /// Confirmed messages that the peer may yet name as late. They are in no other count until then, and are
-    /// `passed_on` if their epoch ends first.
+    /// Confirmed messages that the peer may yet name as late. They are in no other count until then, or until their
+    /// epoch ends.
     pub unchecked: u64,
     /// Messages that the peer has confirmed as lost, the shed ones included.
     pub lost: u64,

@@ -33,5 +33,5 @@ When the *receiver* closes, or control changes hands, the sender's epoch ends at
 It needs no disk after all. Each end keeps its next number in [a note](../../decisions/notes.md), and the sender tells its own with the next epoch. The receiver reports the difference as `lost_after_end`, or `LostAfterEnd`.
 Tests: `program/last_numbers.rs`, with a killed receiver, and a sender that goes on, is stopped or is killed.
 
-**What stays.** Nobody can tell after a boot of either host, or if the two never meet again. Only the latest epoch is remembered, so one of another console in between loses it too.
+**What stays.** Nobody can tell after a boot of the sender's host, or if the two never meet again. [XC1](XC1-no-numbers-after-a-hand-over-and-back.md) covers another console in between, and [XC6](XC6-an-unseen-epoch-gets-no-numbers.md) a receiver's boot.
 Frames have no such report, since the released manual lets none follow an epoch's end. In those cases all from the receiver's `next` on is lost, as before.

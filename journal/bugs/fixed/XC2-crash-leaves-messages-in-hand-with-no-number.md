@@ -13,6 +13,6 @@ Rings, desks, hosts and tunnels do not show which have left. Their span is logge
 
 **Cost.** A few loads and one store for each round of deliveries. A loss that was reported just before the crash may be repeated. `lost_after_end` may name numbers below a delivered one.
 
-**Left.** That doubt is only in the log, and a linked program has none. What a ring's backlog, a host's switchboard or a linked program still holds after its flush is behind the cursor.
+**Since.** A ring's program and a linked one say how far they have read, and get the rest as lost ([XL9](XL9-a-full-rings-losses-die-with-the-service.md)). What a host held at its crash is found by its desks and cranes, in the count.
 
 **Tests.** `what_waits_in_a_gateway_at_a_crash_is_named_by_the_next_run`, which failed before the fix. `after_a_crash_each_number_has_been_reported_or_may_have_left_or_else_is_lost` crashes 2,000 seeded receivers at any step. Both scripts hold.

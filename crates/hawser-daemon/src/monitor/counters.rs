@@ -104,7 +104,7 @@ counters! {
     refused as "refused_messages_total" { Sender: failures.refused }
     /// Messages that the receiver has taken in time, from a ring or the library.
     peer_received as "sent_outcomes_total" ["outcome" = "received"] { Sender: stats.received }
-    /// Messages that left the receiver in time through a gateway or a tunnel, whose reader confirms nothing.
+    /// Messages that left the receiver in time through a gateway, a tunnel or a host, whose reader confirms nothing.
     passed_on as "sent_outcomes_total" ["outcome" = "passed_on"] { Sender: stats.passed_on }
     /// Messages that the receiver has confirmed as lost.
     peer_lost as "sent_outcomes_total" ["outcome" = "lost"] { Sender: stats.lost }

@@ -607,3 +607,20 @@ fn a_crowded_thread_finds_a_dead_idle_peer_within_the_configured_keep_alive() {
     assert!(!seems_alive_later, "it is never found");
     hawser_testkit::known_bug("D10", "found late", || assert!(!seems_alive, "it is found late"));
 }
+
+#[test]
+fn a_message_that_is_named_late_after_its_confirmation_counts_only_as_lost() {
+    let mut ends = Ends::new(1, 1);
+    let epoch = ends.ends[1].stats().receivers[0].epoch.unwrap();
+    let counts = |ends: &mut Ends| {
+        ends.run(600, false);
+        let stats = &ends.ends[0].stats().senders[0];
+        [stats.received, stats.unchecked, stats.lost]
+    };
+    ends.ends[1].set_checked(epoch, Seq(60));
+    ends.run(100, true);
+    assert_eq!(counts(&mut ends), [60, 40, 0]);
+    ends.ends[1].set_undelivered(Undelivered { lost: 30, ..Undelivered::none(epoch) });
+    ends.ends[1].set_checked(epoch, Seq(100));
+    assert_eq!(counts(&mut ends), [70, 0, 30]);
+}
