@@ -12,10 +12,28 @@ type Counts = [AtomicU32; 1 << 16];
 
 static NAMED: Counts = [const { AtomicU32::new(0) }; _];
 static DRAWN: Counts = [const { AtomicU32::new(0) }; _];
+static RESERVED: Counts = [const { AtomicU32::new(0) }; _];
 
 /// While this lives, no [`Socket`](crate::Socket) of the process takes one of its ports as "any free port".
 #[derive(Debug)]
 pub struct NamedPorts(Vec<(SocketAddr, Count)>);
+
+/// While this lives, no socket of the process gets its port from the kernel. One may [choose](crate::Socket::bind_as_any) it.
+#[derive(Debug)]
+pub struct ReservedPort {
+    _count: Count,
+}
+
+impl ReservedPort {
+    /// Reserves this port.
+    pub fn new(port: u16) -> Self {
+        Self { _count: Count::new(&RESERVED, port) }
+    }
+}
+
+pub(crate) fn is_reserved(port: u16) -> bool {
+    RESERVED[usize::from(port)].load(Relaxed) > 0
+}
 
 /// One of the holders of a port.
 #[derive(Debug)]

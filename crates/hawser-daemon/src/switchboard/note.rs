@@ -39,7 +39,8 @@ pub(super) struct DeskNote {
     pub ends: Vec<End>,
 }
 
-/// Where a stream of commands has ended in a desk's last direct drive, if the crane may not know. Its host tells it.
+/// Where a stream of commands has ended, if the crane may not know: in an epoch of a direct drive, or else in the run of
+/// its count. The crane's host tells it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct End {
     pub crane: u16,

@@ -8,12 +8,15 @@ use hawser_wire::crypto::Keyring;
 use hawser_wire::format::FIRST_NUMBER;
 use hawser_wire::format::control::HighWaterMark;
 use hawser_wire::format::symbol::{self, Label, Piece};
-use hawser_wire::{Seq, Time};
+use hawser_wire::{Seq, Time, TimeDelta};
 
 /// What a source packet takes on the wire beside its symbol, in bytes.
 pub const SOURCE_OVERHEAD: usize = 61;
 /// A mean over so many messages spans several frames.
 const RECENT_MESSAGES: f64 = 256.0;
+
+/// A symbol has one time for all its messages, so they were sent at most this far apart.
+const SHARED_WITHIN: TimeDelta = TimeDelta::from_millis(1);
 
 /// The source symbols that are still within their deadline, up to [`Labels::CAPACITY`]. A busier stream's oldest
 /// leave early, and are less protected. While they still wait to be sent, new messages are shed instead.
@@ -84,7 +87,13 @@ impl Window {
         self.symbols_per_message +=
             (self.pieces(message.len()) as f64 - self.symbols_per_message) / RECENT_MESSAGES;
         let small = self.shares_symbols && is_next && message.len() <= self.max_piece / 4;
-        if !small || self.bundle.len() + message.len() > self.max_piece {
+        let is_apart = |it: Label| {
+            it.sent_at.max(label.sent_at) - it.sent_at.min(label.sent_at) > SHARED_WITHIN
+        };
+        if !small
+            || self.bundle.len() + message.len() > self.max_piece
+            || self.bundle_label.is_some_and(is_apart)
+        {
             self.flush();
         }
         if small {
@@ -151,5 +160,24 @@ impl Window {
     pub fn mark(&self, now: Time) -> HighWaterMark {
         debug_assert!(self.bundle_label.is_none(), "a mark would declare the bundle lost");
         HighWaterMark { at: now, symbol: self.numbers().end, seq: self.next_seq }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_wire::crypto::Secret;
+
+    use super::*;
+
+    #[test]
+    fn messages_share_a_symbol_only_if_they_were_sent_at_about_the_same_time() {
+        let mut window = Window::new(Keyring::new(Secret::new([7; 32])), 1_200);
+        window.shares_symbols = true;
+        for (seq, micros) in [20_000, 20_500, 40_000, 40_900, 10_000].into_iter().enumerate() {
+            let sent_at = Time::default() + TimeDelta::from_micros(micros);
+            window.push(Label { seq: Seq(seq as u64), sent_at }, b"voice");
+        }
+        window.flush();
+        assert_eq!(window.numbers().count(), 3);
     }
 }

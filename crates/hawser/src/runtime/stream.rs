@@ -391,7 +391,7 @@ impl<'a> Dispatcher<'a> {
     pub fn report_earlier_ends(&mut self, connection: &mut Connection) {
         while let Some((epoch, next)) = connection.poll_earlier_end() {
             self.flush();
-            // A desk's count has the name of its first epoch with a host, which no crane has had.
+            // It may name a run of a desk's count instead, which is no epoch that a crane has had.
             let total = Count { run: epoch.0, before: next.0 };
             let is_over = |desk| connection.record().is_some_and(|it| !it.allows(desk));
             for (_, stream) in self.streams.iter().filter(|it| it.1.direction == Direction::Receive)

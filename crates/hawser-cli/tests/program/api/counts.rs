@@ -279,6 +279,30 @@ fn so_do_commands_that_a_desk_writes_between_its_reload_and_a_takeover() {
     site.expect_a_number_for_each_command();
 }
 
+/// The host that has carried them is gone, and the drive has no further epoch whose count could show them.
+#[test]
+fn so_do_those_of_a_drive_that_ends_in_a_cut_and_whose_host_then_dies() {
+    let Some(mut site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    let commands = UdpSocket::bind("127.0.0.1:7302").unwrap();
+    commands.set_nonblocking(true).unwrap();
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    await_messages(&commands);
+    site.relay.signal(Signal::KILL);
+    site.relay.last_events();
+    site.await_more_commands();
+    site.camera = None;
+    let release = format!("desk release desk-0001 --pid {}", site.nodes[NORTH].pid());
+    eventually("the desk has stopped", || {
+        site.fixture.command(&release).output().unwrap();
+        site.lines(FIRST_DESK, "desk").last().is_some_and(|it| it["crane"].is_null())
+    });
+    site.nodes[NORTH].signal(Signal::KILL);
+    site.relay = site.fixture.start(RELAY);
+    site.command(SOUTH, "take crane-0007");
+    site.command(SOUTH, "desk release desk-0001");
+    site.expect_a_number_for_each_command();
+}
+
 /// The relay stands still, so the crane has had none of the desk's last commands when it closes their stream.
 #[test]
 fn a_direct_drivers_commands_get_numbers_through_its_cranes_reload() {

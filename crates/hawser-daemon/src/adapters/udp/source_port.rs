@@ -1,36 +1,116 @@
-//! The port from which a receive gateway sends. It is the same in each run, since a reader may hold on to its first
-//! sender: an RTP player takes a known source from another port for a collision (RFC 3550, section 8.2).
+//! The ports from which a receive gateway sends its messages and its RTCP. They are the same in each run, since a reader may
+//! hold on to its first sender: an RTP player takes a known source from another port for a collision (RFC 3550, section 8.2).
 //!
 //! The first choice follows from the gateway's settings, so it outlasts a boot and an empty disk. If that port is taken,
-//! a note keeps the one that the gateway has had in its place.
+//! a note keeps the one that the gateway has had in its place. [`SourcePorts`] gives out all of them before any socket opens.
 
-use hawser::config::GatewaySettings;
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Weak};
+
+use hawser::Direction;
+use hawser::config::{GatewaySettings, PeerSettings, Rtp, StreamSettings, destination};
 use hawser::runtime::{NoteKind, Notebook};
+use hawser_io::{Options, ReservedPort, Socket};
 use hawser_proto::{Epoch, Seq};
+use parking_lot::Mutex;
 
 use crate::adapters::kernels_ports::KernelsPorts;
 
 /// After so many that are taken, any free port will do.
 const CHOICES: usize = 16;
 
+/// Who has been given each port, in this process.
+static OWNERS: Mutex<BTreeMap<u16, Weak<Owner>>> = Mutex::new(BTreeMap::new());
+
+/// Where a socket sends to, and its frames' id there. Only framed gateways share an address, and a bare one keeps its port
+/// when its crane gets another id.
+type Output = (SocketAddr, u32);
+
+/// Keeps the source ports of one file's gateways from all other sockets of the process.
+pub(crate) struct SourcePorts {
+    _owners: Vec<Arc<Owner>>,
+}
+
+struct Owner {
+    output: Output,
+    _port: ReservedPort,
+}
+
 pub(super) struct SourcePort {
+    output: Output,
     choices: Vec<u16>,
     notebook: Option<Notebook>,
     noted: Option<u16>,
 }
 
+impl SourcePorts {
+    /// Call it before these peers open any socket. A port that two gateways want goes to the same one in each run.
+    pub fn reserve(peers: &[PeerSettings]) -> Self {
+        let (ports, mut all) = (KernelsPorts::read(), Vec::new());
+        for (peer, stream) in
+            peers.iter().flat_map(|peer| peer.streams.iter().map(move |it| (peer, it)))
+        {
+            let own = stream
+                .gateway
+                .filter(|it| stream.direction == Direction::Receive && it.two_way.is_none());
+            let output = own.map(|it| output_of(&it)).or_else(|| rtcp_output(peer, stream));
+            all.extend(
+                output.map(|it| SourcePort::new(it, Some(Notebook::of(peer, stream)), &ports)),
+            );
+        }
+        all.sort_by_key(|it| (it.noted.is_none(), it.output));
+        let (mut owners, mut own) = (OWNERS.lock(), Vec::new());
+        owners.retain(|_, it| it.strong_count() > 0);
+        // No gateway's second choice takes another's first.
+        for round in 0..=CHOICES {
+            all.retain(|it| {
+                let Some(port) = it.wanted().nth(round) else { return false };
+                let new = || Arc::new(Owner { output: it.output, _port: ReservedPort::new(port) });
+                let owner = owners.get(&port).and_then(Weak::upgrade).unwrap_or_else(new);
+                let is_its = owner.output == it.output;
+                owners.insert(port, Arc::downgrade(&owner));
+                own.extend(is_its.then_some(owner));
+                !is_its
+            });
+        }
+        Self { _owners: own }
+    }
+}
+
 impl SourcePort {
     pub fn of(gateway: &GatewaySettings, notebook: Option<Notebook>) -> Self {
-        let notebook = notebook.map(|it| it.part(&format!("source port {}", gateway.address)));
+        Self::new(output_of(gateway), notebook, &KernelsPorts::read())
+    }
+
+    /// That of a stream which takes a player's RTCP, unless the file gives its port.
+    pub fn of_rtcp(peer: &PeerSettings, stream: &StreamSettings) -> Option<Self> {
+        Some(Self::new(
+            rtcp_output(peer, stream)?,
+            Some(Notebook::of(peer, stream)),
+            &KernelsPorts::read(),
+        ))
+    }
+
+    fn new(output: Output, notebook: Option<Notebook>, ports: &KernelsPorts) -> Self {
+        let notebook = notebook.map(|it| it.part(&format!("source port {}", output.0)));
         let note = notebook.as_ref().and_then(|it| it.take(NoteKind::End).pop());
         let noted = note.as_ref().map(|it| it.numbers().end.0 as u16);
         note.into_iter().for_each(|it| it.keep());
-        Self { choices: choices(gateway, &KernelsPorts::read()), notebook, noted }
+        Self { output, choices: choices(output, ports), notebook, noted }
     }
 
     /// The ports to try, in order. The last is zero.
     pub fn candidates(&self) -> impl Iterator<Item = u16> {
-        self.noted.into_iter().chain(self.choices.iter().copied()).chain([0])
+        let owner = |port: &u16| OWNERS.lock().get(port)?.upgrade();
+        self.wanted()
+            .filter(move |it| owner(it).is_none_or(|it| it.output == self.output))
+            .chain([0])
+    }
+
+    fn wanted(&self) -> impl Iterator<Item = u16> {
+        self.noted.into_iter().chain(self.choices.iter().copied())
     }
 
     /// The gateway has this port now.
@@ -43,11 +123,43 @@ impl SourcePort {
     }
 }
 
+/// Opens a socket at the first of these ports that is free.
+pub(super) fn bind_first(
+    ip: IpAddr,
+    ports: impl IntoIterator<Item = u16>,
+    options: &Options,
+) -> io::Result<Socket> {
+    let bind = |port| {
+        if port == 0 {
+            Socket::bind((ip, 0).into(), options)
+        } else {
+            Socket::bind_as_any((ip, port).into(), options)
+        }
+    };
+    let mut outcome = Err(io::ErrorKind::AddrInUse.into());
+    for port in ports {
+        outcome = bind(port);
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
+fn output_of(gateway: &GatewaySettings) -> Output {
+    (destination(gateway.address), if gateway.framed { gateway.frame_id } else { 0 })
+}
+
+/// The player's second port, if this stream takes its RTCP at a port that the file does not give.
+fn rtcp_output(peer: &PeerSettings, stream: &StreamSettings) -> Option<Output> {
+    let is_its = (stream.rtp, stream.direction) == (Some(Rtp::Control), Direction::Send);
+    stream.gateway.filter(|it| is_its && it.address.port() == 0)?;
+    Some((destination(peer.stream(stream.rtp_entry()?)?.rtcp_address()?), 0))
+}
+
 /// They are among those that the kernel hands out. Gateways that differ only in their port get different first ones.
-fn choices(gateway: &GatewaySettings, ports: &KernelsPorts) -> Vec<u16> {
-    let (ip, port) = (gateway.address.ip(), gateway.address.port());
-    // Only framed gateways share an address. A bare one keeps its port when its crane gets another id.
-    let frame_id = if gateway.framed { gateway.frame_id } else { 0 };
+fn choices((address, frame_id): Output, ports: &KernelsPorts) -> Vec<u16> {
+    let (ip, port) = (address.ip(), address.port());
     let hash = blake3::hash(format!("{ip} {frame_id}").as_bytes());
     let offsets = hash.as_bytes().as_chunks::<2>().0.iter().take(CHOICES);
     let all = offsets.map(|&it| ports.nth(u32::from(u16::from_be_bytes(it)) + u32::from(port)));

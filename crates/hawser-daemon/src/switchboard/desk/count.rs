@@ -101,21 +101,29 @@ pub(super) struct Sent {
     present: Option<(StreamKey, Count)>,
     /// The place after the last epoch. There is none until that has ended.
     reached: Option<Count>,
+    /// That of the present epoch, or of the last.
+    crane: u16,
+    /// The last epoch that had commands ended here, for this crane. If the drive is over, that is all that it has sent.
+    pub total: Option<(u16, Count)>,
 }
 
 impl Sent {
-    /// Returns the place of an epoch that begins.
-    pub fn begin(&mut self, grant: u64, stream: StreamKey, epoch: Epoch) -> Count {
+    /// Returns the place of an epoch that begins. A run has the `desk`'s number as its origin, so that a host can tell whose it is.
+    pub fn begin(&mut self, (desk, grant): (u16, u64), stream: StreamKey, epoch: Epoch) -> Count {
         let is_same = std::mem::replace(&mut self.grant, grant) == grant;
         let first = self.reached.take().filter(|_| is_same);
-        self.present.insert((stream, first.unwrap_or(Count { run: epoch.0, before: 0 }))).1
+        self.crane = epoch.origin();
+        self.present
+            .insert((stream, first.unwrap_or(Count { run: epoch.with_origin(desk).0, before: 0 })))
+            .1
     }
 
-    /// That stream's epoch takes no more commands.
-    pub fn end(&mut self, stream: StreamKey, next: Seq) {
-        if let Some((_, first)) = self.present.take_if(|it| it.0 == stream) {
-            self.reached = Some(first.after(next.0));
-        }
+    /// That stream's epoch takes no more commands. Returns whether it has had any.
+    pub fn end(&mut self, stream: StreamKey, next: Seq) -> bool {
+        let Some((_, first)) = self.present.take_if(|it| it.0 == stream) else { return false };
+        let reached = *self.reached.insert(first.after(next.0));
+        self.total = (next > Seq(0)).then_some((self.crane, reached)).or(self.total);
+        next > Seq(0)
     }
 }
 

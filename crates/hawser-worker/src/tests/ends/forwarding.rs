@@ -188,3 +188,18 @@ fn a_new_epoch_begins_with_the_true_state_of_its_link() {
         assert!(told.eq([news]), "{is_down}: {:?}", ends.told);
     }
 }
+
+#[test]
+fn a_correction_ends_with_the_messages_that_it_is_for_however_long_the_deadline() {
+    let mut ends = Ends::with_deadline(1, 1, TimeDelta::from_secs(10));
+    ends.renew(7);
+    ends.run(500, true);
+    let (since, corrected_by) = (ends.now, TimeDelta::from_secs(120));
+    ends.tell(Upstream { unchecked_since: Some(since), ..Upstream::default() }, since);
+    let upstream = Upstream { corrected_by, corrected_since: since, ..Upstream::default() };
+    assert!(
+        matches!(ends.tell(upstream, since)[..], [it] if it.by == corrected_by),
+        "{:?}",
+        ends.told
+    );
+}

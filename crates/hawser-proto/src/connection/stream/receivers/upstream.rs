@@ -1,8 +1,9 @@
 //! What an epoch's sender says of the connection that it forwards from, on this end's clock.
 
 use hawser_control::Record;
+use hawser_wire::format::control::HighWaterMark;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{Counted, StreamId, Time, TimeDelta, Upstream};
+use hawser_wire::{Counted, Seq, StreamId, Time, TimeDelta, Upstream};
 
 use super::{Receiver, Receivers};
 use crate::clock::ClockBound;
@@ -13,6 +14,8 @@ use crate::{Correction, Epoch};
 const ROUNDING: TimeDelta = TimeDelta::from_millis(1);
 /// With no frame for so long, the forwarder may be dead, and its epoch may never end.
 const PATIENCE: TimeDelta = TimeDelta::from_millis(800);
+/// A forwarder has passed on the messages that a correction is for within this time of it.
+const PASSED_ON_WITHIN: TimeDelta = TimeDelta::from_millis(200);
 const END_OF_TIME: Time = Time::from_nanos(u64::MAX);
 
 pub(super) struct Forwarded {
@@ -23,6 +26,8 @@ pub(super) struct Forwarded {
     unchecked_since: Option<(Time, Time)>,
     /// A correction is also for the messages that were on their way, so it waits until then.
     waiting: Option<(Correction, Time)>,
+    /// Or until those have come: the first mark from this time of the forwarder's shows their end.
+    covered: (Time, Option<Seq>),
     /// What is still unchecked is named then.
     gives_up_at: Option<Time>,
 }
@@ -33,7 +38,14 @@ impl Forwarded {
             told: Default::default(),
             unchecked_since: Some((Time::default(), now)),
             waiting: None,
+            covered: Default::default(),
             gives_up_at: Some(now + PATIENCE),
+        }
+    }
+
+    pub fn note_mark(&mut self, mark: HighWaterMark) {
+        if mark.at >= self.covered.0 {
+            self.covered.1.get_or_insert(mark.seq);
         }
     }
 
@@ -83,6 +95,7 @@ impl Receivers {
                 .iter()
                 .for_each(|it| (all.since, all.by) = (since.min(it.since), all.by + it.by));
             state.waiting = Some((all, now + receiver.deadline));
+            state.covered = (written + PASSED_ON_WITHIN, None);
             earlier.into_iter().for_each(|it| receiver.correct(it, events));
         }
     }
@@ -147,7 +160,9 @@ impl Receivers {
         }
         for receiver in &mut self.receivers {
             let Some(state) = &mut receiver.forwarded else { continue };
-            let due = state.waiting.take_if(|it| it.1 <= now);
+            let ends = receiver.stream.as_ref().zip(state.covered.1);
+            let has_all = ends.is_some_and(|(stream, end)| stream.next() >= end);
+            let due = state.waiting.take_if(|it| has_all || it.1 <= now);
             let given_up = state.gives_up_at.take_if(|it| *it <= now).and(state.unchecked_since);
             self.awaits_upstream |= state.waiting.is_some() || state.gives_up_at.is_some();
             let all = [due.map(|it| it.0), given_up.map(|it| Correction::of_all(it.1))];

@@ -1,0 +1,65 @@
+//! A player gets its RTP and its RTCP from the same ports in each run of its service.
+
+use std::net::{SocketAddr, UdpSocket};
+
+use hawser_proto::Role;
+use hawser_testkit::eventually;
+
+use crate::direct::{LONG, peer, sends, write_end};
+use crate::fixture::Fixture;
+use crate::namespace::{rerun_in_namespaces, run};
+use crate::test_network::CONSOLE;
+
+const CAMERAS: u16 = 12;
+const RTP: &[u8] = b"\x80\x60\0\x01\0\0\0\0SSRC";
+const SENDER_REPORT: &[u8] = b"\x80\xc8\0\x06SSRC\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
+
+fn local(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+/// The kernel has few ports to hand out, so the paths' sockets would soon take one of them.
+#[test]
+fn no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("echo 40000 40099 >/proc/sys/net/ipv4/ip_local_port_range");
+    let (fixture, cameras) = (Fixture::in_memory(), || (0..CAMERAS).map(|it| 2 * it));
+    let keys = format!("rtp = true\n{LONG}");
+    let [cranes, centre] = [(Role::Responder, 5000, "peer.send"), (CONSOLE, 6000, "peer.receive")]
+        .map(|(role, base, table)| {
+            let stream = |it| sends("video", local(base + it), &keys).replace("peer.send", table);
+            String::from_iter(cameras().map(|it| {
+                peer(
+                    role,
+                    &format!("peer-{it}"),
+                    u32::from(it) + 1,
+                    local(7000 + it),
+                    &[stream(it)],
+                )
+            }))
+        });
+    write_end(&fixture, "cranes.toml", Role::Responder, &cranes);
+    write_end(&fixture, "centre.toml", CONSOLE, &format!("threads = 2\n{centre}"));
+    let camera = UdpSocket::bind(local(4000)).unwrap();
+    let runs = [(); 3].map(|()| {
+        fixture.boot();
+        let players =
+            Vec::from_iter((0..2 * CAMERAS).map(|it| UdpSocket::bind(local(6000 + it)).unwrap()));
+        // The cranes start last, since their sockets are another program's.
+        let _services =
+            ["centre", "cranes"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        let mut sources = vec![None; players.len()];
+        eventually("each player has both", || {
+            for ((player, source), it) in players.iter().zip(&mut sources).zip(0..) {
+                camera
+                    .send_to(if it % 2 == 0 { RTP } else { SENDER_REPORT }, local(5000 + it))
+                    .unwrap();
+                player.set_nonblocking(true).unwrap();
+                *source = source.or(player.recv_from(&mut [0]).ok().map(|it| it.1.port()));
+            }
+            sources.iter().all(Option::is_some)
+        });
+        sources
+    });
+    assert!(runs.iter().all(|it| *it == runs[0]), "{runs:?}");
+}
