@@ -16,4 +16,7 @@ At first the count was a port's own, so a desk's reload just before a take began
 
 **Tests.** `commands_that_a_takeover_a_take_or_a_drain_cuts_off_get_numbers_at_their_crane`, and the one after it.
 
-**Not covered.** The gap shows only in the same grant's next epoch. So it gets no numbers if the drive ends before that, or if the crane restarts meanwhile. Nor does a gap beside an epoch that had messages but ended before its count came.
+**Later.** At first the gap showed only in the same grant's next epoch, and only to the same run of the crane. A desk now tells all its hosts each drive's total, and the crane keeps its epochs' places in [its notes](../../decisions/one-outcome.md).
+An epoch that had messages and no count is subtracted too. Tests: `so_do_those_of_a_drive_that_ends_in_a_cut_and_whose_host_then_dies`, which failed before, and two in `runtime/tail/tests.rs`.
+
+**Not covered.** A drive of which the crane never had a count, or whose desk crashes, if its host dies too.

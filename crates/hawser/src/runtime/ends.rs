@@ -67,7 +67,10 @@ impl<'a> Ends<'a> {
 
     /// Notes an epoch that it has had no note of, and whose turn among the others is not known.
     pub fn add_unknown(&mut self, epoch: Epoch, numbers: Range<Seq>) {
-        self.notes.drain(..(self.notes.len() + 1).saturating_sub(MOST_ENDS));
+        // Those that a sender tells together must not push each other out.
+        if self.notes.len() >= MOST_ENDS {
+            self.notes.remove(self.notes.partition_point(|it| order(it) == 0).min(MOST_ENDS / 2));
+        }
         let note = self.notebook.write(NoteKind::End, epoch, numbers);
         self.notes.splice(..0, note.inspect(|it| mark(it, IS_FOLLOWED)));
     }

@@ -311,3 +311,14 @@ fn whoever_is_killed_between_any_two_steps_each_message_has_one_true_outcome() {
     }
     assert!(fates.iter().all(|&it| it > 1_000), "{fates:?}");
 }
+
+#[test]
+fn ends_that_are_told_again_and_again_are_reported_once_however_many_epochs_it_remembers() {
+    let (tail, mut reports) = (after_a_boot(Direction::Receive), 0);
+    (1..20).for_each(|it| _ = drive(&tail, it, None, 1));
+    for epoch in (100..100 + MOST_TOLD as u64).cycle().take(20) {
+        let end = EarlierEnd { epoch, session: 1, confirmed: Seq(0), next: Seq(5) };
+        tail.report_unconfirmed(end, |_, _| reports += 1);
+    }
+    assert_eq!(reports, MOST_TOLD);
+}
