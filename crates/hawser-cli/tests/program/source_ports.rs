@@ -20,7 +20,7 @@ fn local(port: u16) -> SocketAddr {
 
 /// The kernel has few ports to hand out, so the paths' sockets would soon take one of them.
 #[test]
-fn no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot() {
+fn no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot_or_a_reload() {
     let Some(()) = rerun_in_namespaces() else { return };
     run("echo 40000 40099 >/proc/sys/net/ipv4/ip_local_port_range");
     let (fixture, cameras) = (Fixture::in_memory(), || (0..CAMERAS).map(|it| 2 * it));
@@ -41,13 +41,16 @@ fn no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot
     write_end(&fixture, "cranes.toml", Role::Responder, &cranes);
     write_end(&fixture, "centre.toml", CONSOLE, &format!("threads = 2\n{centre}"));
     let camera = UdpSocket::bind(local(4000)).unwrap();
-    let runs = [(); 3].map(|()| {
+    let runs = [false, false, true].map(|reloads| {
         fixture.boot();
         let players =
             Vec::from_iter((0..2 * CAMERAS).map(|it| UdpSocket::bind(local(6000 + it)).unwrap()));
         // The cranes start last, since their sockets are another program's.
-        let _services =
-            ["centre", "cranes"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        let services = ["centre", "cranes"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        if reloads {
+            fixture.write("centre.toml", &fixture.read("centre.toml").replace("'5s'", "'6s'"));
+            services[0].reload().unwrap();
+        }
         let mut sources = vec![None; players.len()];
         eventually("each player has both", || {
             for ((player, source), it) in players.iter().zip(&mut sources).zip(0..) {

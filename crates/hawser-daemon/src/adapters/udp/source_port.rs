@@ -24,6 +24,9 @@ const CHOICES: usize = 16;
 /// Who has been given each port, in this process.
 static OWNERS: Mutex<BTreeMap<u16, Weak<Owner>>> = Mutex::new(BTreeMap::new());
 
+/// The same by the names of a peer and of a stream that takes RTCP. A reload may start that before its RTP stream.
+static OF_RTCP: Mutex<BTreeMap<[String; 2], Weak<Owner>>> = Mutex::new(BTreeMap::new());
+
 /// Where a socket sends to, and its frames' id there. Only framed gateways share an address, and a bare one keeps its port
 /// when its crane gets another id.
 type Output = (SocketAddr, u32);
@@ -49,9 +52,8 @@ impl SourcePorts {
     /// Call it before these peers open any socket. A port that two gateways want goes to the same one in each run.
     pub fn reserve(peers: &[PeerSettings]) -> Self {
         let (ports, mut all) = (KernelsPorts::read(), Vec::new());
-        for (peer, stream) in
-            peers.iter().flat_map(|peer| peer.streams.iter().map(move |it| (peer, it)))
-        {
+        let streams = peers.iter().flat_map(|peer| peer.streams.iter().map(move |it| (peer, it)));
+        for (peer, stream) in streams.clone() {
             let own = stream
                 .gateway
                 .filter(|it| stream.direction == Direction::Receive && it.two_way.is_none());
@@ -75,6 +77,13 @@ impl SourcePorts {
                 !is_its
             });
         }
+        let by_output = BTreeMap::from_iter(own.iter().map(|it| (it.output, it)));
+        let mut of_rtcp = OF_RTCP.lock();
+        of_rtcp.retain(|_, it| it.strong_count() > 0);
+        of_rtcp.extend(streams.filter_map(|(peer, stream)| {
+            let owner = by_output.get(&rtcp_output(peer, stream)?)?;
+            Some(([peer.name.clone(), stream.name.clone()], Arc::downgrade(owner)))
+        }));
         Self { _owners: own }
     }
 }
@@ -86,11 +95,11 @@ impl SourcePort {
 
     /// That of a stream which takes a player's RTCP, unless the file gives its port.
     pub fn of_rtcp(peer: &PeerSettings, stream: &StreamSettings) -> Option<Self> {
-        Some(Self::new(
-            rtcp_output(peer, stream)?,
-            Some(Notebook::of(peer, stream)),
-            &KernelsPorts::read(),
-        ))
+        let names =
+            takes_rtcp_anywhere(stream).then(|| [peer.name.clone(), stream.name.clone()])?;
+        let reserved = || Some(OF_RTCP.lock().get(&names)?.upgrade()?.output);
+        let output = rtcp_output(peer, stream).or_else(reserved)?;
+        Some(Self::new(output, Some(Notebook::of(peer, stream)), &KernelsPorts::read()))
     }
 
     fn new(output: Output, notebook: Option<Notebook>, ports: &KernelsPorts) -> Self {
@@ -150,11 +159,16 @@ fn output_of(gateway: &GatewaySettings) -> Output {
     (destination(gateway.address), if gateway.framed { gateway.frame_id } else { 0 })
 }
 
-/// The player's second port, if this stream takes its RTCP at a port that the file does not give.
+/// Whether it takes a player's RTCP at a port that the file does not give.
+fn takes_rtcp_anywhere(stream: &StreamSettings) -> bool {
+    (stream.rtp, stream.direction) == (Some(Rtp::Control), Direction::Send)
+        && stream.gateway.is_some_and(|it| it.address.port() == 0)
+}
+
+/// For such a stream, the player's second port.
 fn rtcp_output(peer: &PeerSettings, stream: &StreamSettings) -> Option<Output> {
-    let is_its = (stream.rtp, stream.direction) == (Some(Rtp::Control), Direction::Send);
-    stream.gateway.filter(|it| is_its && it.address.port() == 0)?;
-    Some((destination(peer.stream(stream.rtp_entry()?)?.rtcp_address()?), 0))
+    let media = peer.stream(stream.rtp_entry().filter(|_| takes_rtcp_anywhere(stream))?)?;
+    Some((destination(media.rtcp_address()?), 0))
 }
 
 /// They are among those that the kernel hands out. Gateways that differ only in their port get different first ones.
