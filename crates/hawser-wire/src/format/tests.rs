@@ -114,6 +114,11 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             counted: crate::Counted::Elsewhere(crate::Count { run: 9, before: 300 }),
         },
         StreamFrame::Unseen { number },
+        StreamFrame::Checked { number, next: Seq(300) },
+        StreamFrame::Earlier {
+            number,
+            end: crate::EarlierEnd { epoch: 7, session: 9, confirmed: Seq(3), next: Seq(300) },
+        },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,
@@ -201,8 +206,8 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the 23 frames.
-    assert_eq!(readable.len(), 24);
+    // The fixed fields alone, and then one more for each of the 25 frames.
+    assert_eq!(readable.len(), 26);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 

@@ -229,6 +229,21 @@ fn commands_that_a_takeover_a_take_or_a_drain_cuts_off_get_numbers_at_their_cran
 }
 
 #[test]
+fn what_goes_through_a_host_counts_as_passed_on_and_never_as_received() {
+    let Some(site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    for (node, name) in [(FIRST_DESK, "commands"), (CRANE, "video")] {
+        let counts = || {
+            let all = status(site.nodes[node].pid());
+            let own = all.streams().filter(|it| it.name == name).map(|it| &it.messages);
+            own.fold([0; 2], |sum, it| [sum[0] + it.peer_received, sum[1] + it.passed_on])
+        };
+        eventually("some are confirmed", || counts() != [0; 2]);
+        assert_eq!(counts()[0], 0, "{name}");
+    }
+}
+
+#[test]
 fn a_desk_whose_reloads_open_its_port_anew_gets_a_number_for_each_message() {
     let Some(site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
     let mut last = "name = \"video\"".to_owned();
@@ -261,6 +276,30 @@ fn so_do_commands_that_a_desk_writes_between_its_reload_and_a_takeover() {
     await_messages(&commands);
     site.camera = None;
     site.nodes[FIRST_DESK].stop(Signal::TERM);
+    site.expect_a_number_for_each_command();
+}
+
+/// The host that has carried them is gone, and the drive has no further epoch whose count could show them.
+#[test]
+fn so_do_those_of_a_drive_that_ends_in_a_cut_and_whose_host_then_dies() {
+    let Some(mut site) = Site::start(&INVENTORY.replace("ROUTE", "host")) else { return };
+    let commands = UdpSocket::bind("127.0.0.1:7302").unwrap();
+    commands.set_nonblocking(true).unwrap();
+    site.command(NORTH, "desk control desk-0001 crane-0007");
+    await_messages(&commands);
+    site.relay.signal(Signal::KILL);
+    site.relay.last_events();
+    site.await_more_commands();
+    site.camera = None;
+    let release = format!("desk release desk-0001 --pid {}", site.nodes[NORTH].pid());
+    eventually("the desk has stopped", || {
+        site.fixture.command(&release).output().unwrap();
+        site.lines(FIRST_DESK, "desk").last().is_some_and(|it| it["crane"].is_null())
+    });
+    site.nodes[NORTH].signal(Signal::KILL);
+    site.relay = site.fixture.start(RELAY);
+    site.command(SOUTH, "take crane-0007");
+    site.command(SOUTH, "desk release desk-0001");
     site.expect_a_number_for_each_command();
 }
 
