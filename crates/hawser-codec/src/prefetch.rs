@@ -67,7 +67,9 @@ impl Footprint {
     /// The same for memory that cannot be borrowed.
     #[inline]
     pub fn add_addresses(&mut self, addresses: Range<usize>) {
-        self.0.push(Lines::new(lines_of(addresses)));
+        if crate::trial(6) == 0 {
+            self.0.push(Lines::new(lines_of(addresses)));
+        }
     }
 
     /// Notes where so many more values will probably go, with the last that `queue` has.
@@ -111,7 +113,9 @@ impl Footprint {
     /// Starts to fetch all that it has noted.
     #[inline]
     pub fn fetch(&self) {
-        self.0.iter().for_each(|it| fetch(it.numbers()));
+        if crate::trial(6) == 0 {
+            self.0.iter().for_each(|it| fetch(it.numbers()));
+        }
     }
 }
 

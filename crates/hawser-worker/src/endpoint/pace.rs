@@ -112,10 +112,10 @@ impl Endpoint {
         let hole = pace.holes.earliest().map(|at| (at - self.clock) * HOLE_WEIGHT);
         let slack = hole.into_iter().chain(pace.slack()).min();
         let usual = gathering.turn((slack, LONGEST_AT_AN_END), meter.byte_rate);
-        let room = gathering.within_sockets(LONGEST_UNREAD * SOCKET_PARTS, meter.byte_rate);
+        let room = gathering.within_sockets(longest_unread() * SOCKET_PARTS, meter.byte_rate);
         let limits = hole.map(patient_reading).into_iter().chain(least(&pace.reading));
         // What gathers must not be more than one turn reads, or the thread would seem to be short of time.
-        let fits = READ_TIME.scaled(1.0 / line.load.busy.max(BUSY_SHARE));
+        let fits = (READ_TIME * (1 + hawser_wire::trial(2))).scaled(1.0 / line.load.busy.max(BUSY_SHARE));
         let reading = limits.fold(fits.min(room / SOCKET_PARTS), TimeDelta::min);
         let is_busy = meter.traffic >= BUSY_RATE && line.load.busy >= BUSY_SHARE;
         if !is_busy || is_short || reading <= usual {
@@ -123,7 +123,12 @@ impl Endpoint {
             pace.reads_from = self.turn_began;
         } else {
             let sending = least(&pace.sending).unwrap_or(reading).max(usual);
-            gathering.gather(times, reading / reading.as_nanos().div_ceil(sending.as_nanos()));
+            let parts = match hawser_wire::trial(3) {
+                0 => reading.as_nanos().div_ceil(sending.as_nanos()),
+                1 => (reading - sending / 2).as_nanos().div_ceil(sending.as_nanos()).max(1),
+                _ => 1,
+            };
+            gathering.gather(times, reading / parts);
             gathering.end_by(pace.read_at + reading);
             // The turn in which a report would become overdue must have read it.
             let report = pace.reports.earliest().map(|at| at - LONGEST_AT_AN_END);
@@ -139,7 +144,11 @@ impl Endpoint {
 }
 
 fn patient_reading(slack: TimeDelta) -> TimeDelta {
-    turn_for(Some(slack * READING_WEIGHT), LONGEST_UNREAD)
+    turn_for(Some(slack * READING_WEIGHT), longest_unread())
+}
+
+fn longest_unread() -> TimeDelta {
+    LONGEST_UNREAD + TimeDelta::from_micros(hawser_wire::trial(4))
 }
 
 fn least(lengths: &Timers) -> Option<TimeDelta> {
