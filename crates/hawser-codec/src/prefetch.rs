@@ -113,6 +113,13 @@ impl Footprint {
     pub fn fetch(&self) {
         self.0.iter().for_each(|it| fetch(it.numbers()));
     }
+
+    /// The same, if it has not been prepared. Each line of the notes would otherwise be a miss of its own.
+    #[inline]
+    pub fn fetch_unprepared(&self) {
+        self.prepare();
+        self.fetch();
+    }
 }
 
 #[inline(always)]
