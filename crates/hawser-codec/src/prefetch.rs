@@ -117,7 +117,7 @@ impl Footprint {
     /// The same, if it has not been prepared. Each line of the notes would otherwise be a miss of its own.
     #[inline]
     pub fn fetch_unprepared(&self) {
-        self.prepare();
+        if crate::trial(1) { self.prepare(); }
         self.fetch();
     }
 }
@@ -165,5 +165,13 @@ mod tests {
         let first = addresses(&value).start / LINE;
         let lines = footprint.0.iter().flat_map(|it| it.numbers()).map(|it| it - first);
         assert_eq!(Vec::from_iter(lines), [0, 1, 6, 7]);
+    }
+}
+
+#[inline(always)]
+pub(crate) fn far(bytes: &[u8]) {
+    for line in bytes.chunks(LINE) {
+        // SAFETY: it is only a hint.
+        unsafe { std::arch::asm!("prefetcht1 [{}]", in(reg) line.as_ptr(), options(nostack, readonly, preserves_flags)) };
     }
 }

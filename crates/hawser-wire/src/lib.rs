@@ -37,7 +37,7 @@ pub use format::token::{DeskClaim, DriveClaims, TokenClaims};
 pub use format::upstream::Upstream;
 pub use format::{CONNECTION_ID_OFFSET, addressee};
 #[doc(hidden)]
-pub use hawser_codec::{Footprint, prefetch};
+pub use hawser_codec::{Footprint, prefetch, set_switches, trial};
 pub use keys::*;
 pub use outbox::*;
 pub use priority::*;

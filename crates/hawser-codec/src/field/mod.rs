@@ -31,6 +31,7 @@ pub fn add_terms<'a>(sum: &mut [u8], terms: impl IntoIterator<Item = Term<'a>>) 
     let mut len = 0;
     terms.into_iter().for_each(|term| {
         batch[len] = term;
+        if crate::trial(14) { crate::prefetch::far(term.1); }
         len += 1;
         if len == BATCH {
             kernel.add_terms(sum, &batch);

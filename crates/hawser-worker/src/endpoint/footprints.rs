@@ -61,6 +61,7 @@ impl Endpoint {
 
     /// The same before a connection hands its messages over.
     pub(super) fn fetch_deliveries(&self, handles: &[ConnectionHandle], index: usize) {
+        if hawser_wire::trial(11) { return; }
         fetch_next(handles, index, |handle| {
             let Footprints { stream, delivery, .. } = &self.slots[handle.0].footprints;
             [&stream.footprint, &delivery.footprint]
@@ -85,6 +86,7 @@ impl Endpoint {
     pub(super) fn fetch_visit(&mut self, driver: &impl Driver, handle: ConnectionHandle) {
         let Slot { connection, footprint: frame, footprints, .. } = &mut self.slots[handle.0];
         let Footprints { stream, delivery, visit, .. } = &*footprints;
+        if hawser_wire::trial(6) { return; }
         let all = [&visit.footprint, &stream.footprint, &delivery.footprint];
         all.into_iter().chain([&*frame]).for_each(Footprint::prepare);
         all.into_iter().for_each(Footprint::fetch);

@@ -62,7 +62,8 @@ impl Pace {
         let reading = match slack.has_urgent_input {
             true => Some(turn_for(slack.least(), LONGEST_AT_AN_END)),
             // In a burst of losses it reads by the holes.
-            false => slack.usual_receiving.map(patient_reading),
+            false if !hawser_wire::trial(0) => slack.receiving.map(patient_reading),
+ false => slack.usual_receiving.map(patient_reading),
         };
         let from_zero = |length: Option<TimeDelta>| length.map(|it| Time::default() + it);
         self.slacks.set(handle.0, from_zero(slack.least()));
@@ -116,7 +117,7 @@ impl Endpoint {
         let room = gathering.within_sockets(LONGEST_UNREAD * SOCKET_PARTS, meter.byte_rate);
         let limits = hole.map(patient_reading).into_iter().chain(least(&pace.reading));
         // What gathers must not be more than one turn reads, or the thread would seem to be short of time.
-        let fits = READ_TIME.scaled(1.0 / line.load.busy.max(BUSY_SHARE));
+        let fits = (READ_TIME * (1 + hawser_wire::trial(10) as u64)).scaled(1.0 / line.load.busy.max(BUSY_SHARE));
         let reading = limits.fold(fits.min(room / SOCKET_PARTS), TimeDelta::min);
         let is_busy = meter.traffic >= BUSY_RATE && line.load.busy >= BUSY_SHARE;
         if !is_busy || is_short || reading <= usual {
@@ -124,7 +125,8 @@ impl Endpoint {
             pace.reads_from = self.turn_began;
         } else {
             let sending = least(&pace.sending).unwrap_or(reading).max(usual);
-            gathering.gather(times, reading / reading.as_nanos().div_ceil(sending.as_nanos()));
+            let shortened = if hawser_wire::trial(15) { reading - sending / 8 } else { reading };
+            gathering.gather(times, reading / shortened.as_nanos().div_ceil(sending.as_nanos()).max(1));
             gathering.end_by(pace.read_at + reading);
             // The turn in which a report would become overdue must have read it.
             let report = pace.reports.earliest().map(|at| at - LONGEST_AT_AN_END);

@@ -78,7 +78,7 @@ impl Endpoint {
         let most = |it: &Unread| if it.is_flooded && reads.is_pressed { 1 } else { BATCHES };
         let open = reads.unread.iter().filter(|it| it.batches < most(it));
         let next = open.min_by_key(|it| it.read_to);
-        if next.is_some() && reads.spent < READ_TIME.max(reads.fed_for) {
+        if next.is_some() && reads.spent < (READ_TIME * (1 + hawser_wire::trial(10) as u64)).max(reads.fed_for) {
             reads.is_in_flood = next.is_some_and(|it| it.is_flooded);
             return next.map(|it| it.key);
         }

@@ -153,7 +153,7 @@ impl Writer {
         }
         let offset = self.ring.offset(self.head, self.base);
         // The next is often as long.
-        self.ring.prefetch(offset, (2 * len).min(READ_AHEAD), true);
+        if !hawser_proto::trial(13) { self.ring.prefetch(offset, (2 * len).min(READ_AHEAD), true); }
         for (index, word) in label.encode(payload.len()).into_iter().enumerate() {
             self.ring.label_word(offset, index).store(word, Relaxed);
         }

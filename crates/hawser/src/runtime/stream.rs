@@ -132,7 +132,7 @@ impl Stream {
             self.tail.settle(undelivered);
         } else {
             self.look_at.set(now + LOOK_EVERY);
-            adapters.all[self.adapter].flush();
+            if !hawser_proto::trial(9) || overdue == TimeDelta::ZERO { adapters.all[self.adapter].flush(); }
             if self.is_switched {
                 let own = StreamRank { stream: Some(self.id), ..connection.rank() };
                 connection.set_rank(self.id, adapters.all[self.adapter].rank(self.key, own));
