@@ -262,7 +262,8 @@ impl Host {
         } else if progress.is_told {
             is_over.then_some(Err(Failure::InDoubt))
         } else {
-            let may_connect = commit.is_direct && !commit.is_repeat && now < turn.until();
+            // A desk that has connected gets the crane's streams until its reservation ends.
+            let may_connect = commit.is_direct && !commit.is_repeat;
             let is_lost = service.is_none() || (commit.is_repeat && !is_reserved);
             (is_over || (is_lost && !may_connect)).then_some(Err(Failure::Unknown(cause)))
         };

@@ -1,5 +1,7 @@
 //! Nothing changes before the crane has committed.
 
+use hawser_wire::TimeDelta;
+
 use super::faults::Fault;
 use super::judge::Outcome;
 use super::stories::{ROUTES, Story, for_desk, give};
@@ -37,4 +39,21 @@ fn an_assignment_that_a_silent_crane_gets_too_late_leaves_both_desks_as_they_wer
         assert!(!story.command(0, 1, Some(Control)));
         assert_eq!((story.0.heal(), story.0.port()), (None, before), "{direct}");
     }
+}
+
+/// A direct desk gets the crane's picture from when it has connected. Neither hears the host, whose session ends.
+#[test]
+fn a_direct_assignment_fails_only_once_its_desk_has_left_the_crane() {
+    let mut story = Story(World::new(1, (1, 1), false), vec![Action::Connect(0)]);
+    story.act(give(0, for_desk(0, Some((0, Control)))));
+    story.cut_from_desk(0);
+    story.cut_from_crane(0);
+    story.act(Action::Connect(0));
+    story.0.hosts[0].rules.end_crane_session(0);
+    assert!(story.0.direct_drive_of(0).is_some());
+    while story.0.clients.wait() {
+        story.0.pass(TimeDelta::from_millis(100));
+        story.0.conclude();
+    }
+    assert_eq!(story.0.direct_drive_of(0), None);
 }
