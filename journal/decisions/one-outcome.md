@@ -36,6 +36,8 @@ A receiver raises its note only after the report has gone to the adapter, so a c
 
 - **Hosts still keep some books.** `Queue::miss` puts a reloaded sender's last losses at the start of the next epoch, where a reader of plain frames gets them, and the Ended frame brings those in time for that.
   `carried.rs` covers a desk that crashes, and an epoch that ends before its count has come. To delete them would take frames from programs that read them today.
+- By reading, a desk gets no numbers for the end of a crane's run if the crane restarts and its host dies too. The crane's count could go on through a restart, in a note.
+  That was not built: a watcher's epoch can span a quick restart of a driven crane, and its numbers would then skip the time in which nothing ran.
 - A sender that boots, or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
 - The receiver's list of ends in memory, `last_place.rs` and the marks for "may have more" are gone.
 

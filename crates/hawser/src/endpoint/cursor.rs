@@ -30,7 +30,7 @@ impl Cursor {
         notebook.take(NoteKind::Unlogged);
         let notebooks = ["read", "unread"].map(|it| notebook.part(it));
         let [all, mut gaps] = notebooks.each_ref().map(|it| it.take(NoteKind::Unread));
-        // A stream that had closed may have had one too.
+        // A stream that was still closing may have had one too.
         let read =
             all.into_iter().max_by_key(|note| ends.iter().position(|it| it.0 == note.epoch()));
         gaps.retain(|gap| read.as_ref().is_some_and(|it| it.epoch() == gap.epoch()));
@@ -64,7 +64,7 @@ impl Cursor {
                 }
                 _ => {}
             },
-            Item::Closed => (self.read, self.gaps) = Default::default(),
+            Item::Closed => {}
         }
     }
 

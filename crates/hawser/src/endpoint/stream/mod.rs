@@ -479,6 +479,8 @@ impl Stream {
         let mut state = self.lock();
         state.tell_the_rest();
         state.unread.close();
+        // It would take its successors' epochs for unread.
+        state.unread.cursor = None;
         if state.has_had_queue || self.outgoing().is_none() {
             self.peer().registry().closed.add(self);
         }
