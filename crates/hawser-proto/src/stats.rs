@@ -65,7 +65,7 @@ pub struct SendStats {
     /// Messages that are only known to have gone into the peer's gateway socket or tunnel in time.
     pub passed_on: u64,
     /// Confirmed messages that the peer may yet name as late. They are in no other count until then, or until their
-    /// epoch ends.
+    /// stream is idle or its epoch ends.
     pub unchecked: u64,
     /// Messages that the peer has confirmed as lost, the shed ones included.
     pub lost: u64,

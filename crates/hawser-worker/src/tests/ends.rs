@@ -624,3 +624,20 @@ fn a_message_that_is_named_late_after_its_confirmation_counts_only_as_lost() {
     ends.ends[1].set_checked(epoch, Seq(100));
     assert_eq!(counts(&mut ends), [70, 0, 30]);
 }
+
+#[test]
+fn a_stream_whose_last_confirmation_is_late_waits_for_the_check_and_leaves_no_message_uncounted() {
+    let mut ends = Ends::new(1, 1);
+    let epoch = ends.ends[1].stats().receivers[0].epoch.unwrap();
+    let counts = |ends: &mut Ends, steps, held_from| {
+        ends.ends[1].set_undelivered(Undelivered { held_from, ..Undelivered::none(epoch) });
+        ends.run(steps, false);
+        let stats = &ends.ends[0].stats().senders[0];
+        [stats.received, stats.unchecked]
+    };
+    ends.ends[1].set_checked(epoch, Seq(60));
+    ends.run(100, true);
+    assert_eq!(counts(&mut ends, 3_000, Some(Seq(60))), [60, 0]);
+    assert_eq!(counts(&mut ends, 600, None), [60, 40]);
+    assert_eq!(counts(&mut ends, 1_000, None), [100, 0]);
+}
