@@ -39,6 +39,9 @@ The builds had no link-time optimisation, and each step had one run. Switches th
 | no look at the wall clock's timer | -0.3 | -0.6 | -0.6 | two steps of that clock could go unseen |
 | a plain sleep in place of `ppoll` | -0.8 | -0.7 | -0.9 | no caller could wake the thread |
 
+**At full size,** by turns on a quiet machine and with no profile, the relays took 8.59, 8.68 and 8.48 µs a message before the kept steps, and 8.37, 8.53 and 8.39 with them.
+That is 0.98. The centre beside them took 0.98 to 1.00 of its time, so the gain is 1 to 2% at best. That build still fetched an end's state once in a turn.
+
 An epoll set is also called back for each datagram that arrives. In the lab the sender pays for that, and on a real host the interrupt does, so the first row leaves it out. It was not measured.
 The quiet relay of the cut fibre may take 2% more with `ppoll`, which is twice its noise.
 
