@@ -54,6 +54,10 @@ impl Coefficients {
         found
     }
 
+    pub fn names_more_than(&self, count: usize) -> bool {
+        self.bytes.iter().filter(|&&factor| factor != 0).nth(count).is_some()
+    }
+
     /// The work of adding the [known terms](Self::known_terms) to a sum of `len` bytes.
     pub fn known_terms_work(&self, len: usize) -> Work {
         let named = self.bytes.iter().map(|&factor| u32::from(factor != 0)).sum::<u32>();
