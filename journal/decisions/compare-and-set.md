@@ -39,6 +39,7 @@ Only the chosen options were built.
 - **An unknown assignment may act at the crane alone.** The last driver then watches, and the new desk has not switched. No two machines can change together over a path that may be cut.
 - **A host that does not hear a desk** confirms its release for the cranes that it knows of, and says `"connected": false`. The desk may have got another host's crane since. Otherwise a dead desk could never be released.
 - **A crane's release stops its driver at once,** even at a host that has just lost the crane. Its answer is then `unconfirmed`, and no refusal.
+- **Two hosts cannot order commands that are closer than the desk's delays to both.** A release then wins, and an assignment is [refused](../bugs/open/KD2-an-assignment-just-after-another-hosts-is-too-old.md).
 - **A take still guesses how long the crane's reply was under way:** half the round trip, and at most 50 ms. With no guess, about every second take that follows another console's answer at once would fail. So a take can undo another host's command that was given less than that after it, if the way there was much slower than the way back.
 
 ## Wrong guesses
@@ -53,6 +54,14 @@ The strict judge found each of these in the new rules, at rates from 1 in 4,000 
 | the word of a desk's last crane can stand in for the desk's | a former crane could still deliver its commands, so the desk now tells for how long |
 | a console knows of all that could make its release old | the crane had been taken and had come back by a takeover |
 
+An outside test then found what the judge cannot see, since it allows every refusal and has no steady delays. They are KD1 to KD7 in [the bugs](../bugs/fixed).
+
+| we had thought | but |
+| --- | --- |
+| a refusal is always the safe answer to doubt | not for a stop |
+| the window in which an assignment crosses a take's handshake is too small to matter | a client that repeats ten times a second closes it |
+| to lose the saved list of cranes is the only way in which it can be wrong | it can be stale, or another host's |
+
 ## Costs
 
 | an assignment | round trips before | now |
@@ -60,6 +69,20 @@ The strict judge found each of these in the new rules, at rates from 1 in 4,000 
 | through a host | one to the crane, then those of the desk's streams and one to confirm | one to the desk comes first, and none is needed to confirm |
 | direct | the desk's handshake beside the offer, the crane's word, and one to confirm | one to the desk and one to the crane come first |
 | a repeat | one to the crane, one to the desk | one more to the desk |
+
+These are from the build with assertions, on five cores of a machine that was heavily loaded, so only large differences count. "Before" is bffc3c7e. The gaps are from two runs of `tests/failures/gaps.py` with one crane, in ms.
+
+| | before | now |
+| --- | --- | --- |
+| a change of desks through a host: the command; the crane's gap | 61, 105; 31, 57 | 62, 64; 31, 42 |
+| the same with the fibre cut | 119, 101; 89, 81 | 105, 119; 74, 84 |
+| a change of direct desks | 102, 103; 29, 32 | 128, 130; 33, 30 |
+| the same with the fibre cut | 193, 197; 71, 71 | 235, 243; 70, 71 |
+| a takeover, for a driver through the host | 929, 871 | 899, 935 |
+| a takeover, for a direct driver | 11, 23 | 16, 18 |
+| `take --all` of 1,333 cranes, by `scripts/time-api`, in s | 5.2, 6.1, 5.9 | 8.6, 5.4, 5.6 |
+
+So a direct assignment takes about 27 ms more, or 44 in a cut, and no gap has grown. It was over that script's bars of 80 and 180 ms already. With 40 cranes the rig could not be played under that load, before or after.
 
 A refusal for another host's command takes two more round trips.
 An assignment waits while its desk is reserved, which after a host's death is up to 2 s. The Question, the Answer, the Busy and the notes have changed, under version 1 of control, which no release has. Nothing stored has changed.

@@ -27,6 +27,8 @@ pub struct Desk<H> {
     told: (Holding, Option<H>, u64),
     /// No command that it has obeyed was given after this. What an earlier process has had counts from this one's start.
     commanded_by: Time,
+    /// The date of the last assignment that it has taken is not before this.
+    dated_from: Time,
     /// It rises with each command and each reservation.
     revision: u64,
     reservation: Option<Reservation<H>>,
@@ -89,6 +91,8 @@ struct Reservation<H> {
     host: Option<H>,
     turn: u64,
     mode: Mode,
+    /// Its date is not before the first, and it was not given after the second.
+    dated_from: Time,
     given_by: Time,
     until: Time,
     /// The desk has taken the grant. If it then drops that, it never gets it back.
@@ -100,7 +104,8 @@ struct Reservation<H> {
 impl<H> Default for Desk<H> {
     fn default() -> Self {
         let (holding, route, has_crane, heard, cause, hosts, in_flight) = Default::default();
-        let (commanded_by, revision, reservation, trail, names, served_by) = Default::default();
+        let (commanded_by, dated_from, revision, reservation, trail, names, served_by) =
+            Default::default();
         let told = (Holding::default(), None, 1);
         Self {
             holding,
@@ -110,6 +115,7 @@ impl<H> Default for Desk<H> {
             cause,
             told,
             commanded_by,
+            dated_from,
             revision,
             reservation,
             hosts,
@@ -213,7 +219,7 @@ impl<H: Copy + Ord> Desk<H> {
         let known = std::mem::replace(&mut link.ticket, offer.ticket);
         link.seen = offer.seen;
         let terms = &offer.terms;
-        let given_by = |ns: u64| now - TimeDelta::from_nanos(offer.at_ns.saturating_sub(ns));
+        let age_of = |ns: u64| TimeDelta::from_nanos(offer.at_ns.saturating_sub(ns));
         self.end_reservation_if(|it| now >= it.until);
         if let Some((turn, service)) =
             terms.turn.filter(|it| it.is_committed).zip(terms.service.as_ref())
@@ -230,15 +236,16 @@ impl<H: Copy + Ord> Desk<H> {
         let turn = terms.turn.map(|it| it.number);
         self.end_reservation_if(|it| it.host == Some(host) && Some(it.turn) != turn);
         if let Some(release) = terms.release {
-            self.obey_release(host, release, given_by(release.given_by_ns));
+            self.obey_release(host, release, now - age_of(release.given_by_ns));
         }
         if let Some(turn) = terms.turn {
             let left = TimeDelta::from_nanos(turn.fails_at_ns.saturating_sub(offer.at_ns));
-            self.reserve(host, turn, given_by(turn.given_by_ns), sent_at + left);
+            let dated_from = sent_at - age_of(turn.dated_ns);
+            self.reserve(host, turn, [dated_from, now - age_of(turn.given_by_ns), sent_at + left]);
         }
         let stay = self.stay_in(terms);
         if self.was_served_by(host)
-            && self.served_by.iter().any(|it| stay.is_some() && stay != it.1)
+            && self.served_by.iter().any(|served| stay.is_some_and(|it| it.has_ended(served.1)))
         {
             self.lose_crane();
         }
@@ -265,7 +272,7 @@ impl<H: Copy + Ord> Desk<H> {
         Link { revision: self.revision, others_by: self.commanded_by, ..Link::default() }
     }
 
-    fn reserve(&mut self, host: H, turn: Turn, given_by: Time, until: Time) {
+    fn reserve(&mut self, host: H, turn: Turn, [dated_from, given_by, until]: [Time; 3]) {
         let (is_free, link) = (self.reservation.is_none(), self.link(host));
         if is_free && link.reserved < turn.number && turn.revision == Some(link.revision) {
             link.reserved = turn.number;
@@ -274,6 +281,7 @@ impl<H: Copy + Ord> Desk<H> {
                 host: Some(host),
                 turn,
                 mode,
+                dated_from,
                 given_by,
                 until,
                 is_used: false,
@@ -310,6 +318,7 @@ impl<H: Copy + Ord> Desk<H> {
             }
         }
         if !std::mem::replace(&mut reserved.is_used, true) {
+            self.dated_from = self.dated_from.max(reserved.dated_from);
             self.revise(Some(host), given_by);
         }
         if service.is_confirmed {
@@ -344,7 +353,16 @@ impl<H: Copy + Ord> Desk<H> {
 
     fn take_service(&mut self, host: H, service: &Service, stay: Option<Stay>, is_new: bool) {
         let Some(own) = &mut self.holding.assignment else { return };
-        if is_new {
+        // An offer may have waited in a cut. Its host must then ask the crane again, which a former host cannot.
+        let is_outdated = match self.route {
+            Some(route) if route.host == host => false,
+            route => {
+                let demotes = (own.mode, service.assignment.mode) == (Mode::Control, Mode::Watch);
+                (route.is_some() && !service.has_crane)
+                    || (demotes && service.revision != Some(self.hosts[&host].revision))
+            }
+        };
+        if is_new && !is_outdated {
             self.route = Some(Route { host, began: service.began, crane: own.crane, sends: false });
             self.served_by = self.names.get(&host).map(|it| (it.clone(), stay));
         }
@@ -457,6 +475,7 @@ impl<H: Copy + Ord> Desk<H> {
             is_ready: route.is_some_and(|it| has_epochs || !(it.sends || self.drive().is_some())),
             revision,
             age_ns: (now - rival.map_or(others_by, |it| it.given_by.max(others_by))).as_nanos(),
+            date_age_ns: (now - self.dated_from).as_nanos(),
             rival: rival.map(|it| it.mode),
             reserved: own.map(|it| it.turn),
             taken,

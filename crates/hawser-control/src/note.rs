@@ -107,15 +107,19 @@ pub(crate) struct Terms {
     pub service: Option<Service>,
     /// The last grants that their cranes have said they lack.
     pub ended: Vec<Ended>,
-    /// That of the crane of this grant, if the host knows that it has left its file or was added.
+    /// That of the crane of this grant.
     pub stay: Option<(Grant, Stay)>,
 }
 
 /// A crane's time in a host's file. Only the desk knows whether that host was the last to serve it, and in which stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Stay {
-    /// An edit has added the crane. The number differs each time.
-    Since(u64),
+    /// Since the edit with this number, if one is known. Runs that have recalled each other's files share a `line`.
+    Since {
+        edit: Option<u64>,
+        line: u64,
+        is_recalled: bool,
+    },
     Over,
 }
 
@@ -126,6 +130,8 @@ pub(crate) struct Turn {
     /// The desk reserves itself only in this [revision](Claim::revision).
     pub revision: Option<u64>,
     pub mode: Mode,
+    /// Its own date, and a time by which it was surely given.
+    pub dated_ns: u64,
     pub given_by_ns: u64,
     /// The reservation ends then.
     pub fails_at_ns: u64,
@@ -152,6 +158,8 @@ pub(crate) struct Service {
     pub assignment: Assignment,
     /// The ticket that has first brought it. The desk then leaves any other host, and begins new epochs.
     pub began: u64,
+    /// The desk's [revision](Claim::revision) then, as far as the host knew.
+    pub revision: Option<u64>,
     /// The crane has committed it, so the desk may bring the grant to any host.
     pub is_confirmed: bool,
     /// The crane has listed the grant in its present session with this host.
@@ -186,6 +194,8 @@ pub struct Claim {
     pub(crate) revision: u64,
     /// Each of those was given at least this long ago.
     pub(crate) age_ns: u64,
+    /// The date of the last assignment that it has taken is at most this old.
+    pub(crate) date_age_ns: u64,
     /// What such a reservation is for, while that lasts.
     pub(crate) rival: Option<Mode>,
     /// The reader's turn that it is reserved for.
@@ -209,6 +219,17 @@ pub(crate) struct Holding {
     pub was_released: bool,
     /// It has no crane, but one may yet deliver a command of its, or commit an assignment that a release has voided.
     pub is_unsettled: bool,
+}
+
+impl Stay {
+    /// Whether the crane has left the file since the `served` stay. What a host only recalls may be stale, or another's.
+    pub fn has_ended(self, served: Option<Self>) -> bool {
+        let Self::Since { edit, line, is_recalled } = self else { return true };
+        let Some(Self::Since { edit: served_edit, line: served_line, .. }) = served else {
+            return edit.is_some() && !is_recalled;
+        };
+        edit.is_some() && edit != served_edit && (!is_recalled || line == served_line)
+    }
 }
 
 impl Cause {

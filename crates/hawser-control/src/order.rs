@@ -6,7 +6,7 @@
 
 use hawser_wire::format::handshake::{History, Release, ReleaseId, Term};
 use hawser_wire::format::packet::SessionId;
-use hawser_wire::format::record::{Answer, Grant, Question, Request, Verb};
+use hawser_wire::format::record::Answer;
 use hawser_wire::{Time, TimeDelta};
 
 /// A reply is taken to have been under way for half its round trip, but no longer than this: the question may have been repeated.
@@ -47,12 +47,12 @@ pub struct Order {
     confirmed: Take,
     /// When the latest release was given, whatever came of it.
     released_by: Time,
-    /// No command that has given a desk control was given after these times: its own, and those before its session.
+    /// The date of its last command that gave a desk control, and a time by which all before its session were given.
     granted_by: Time,
     inherited_by: Option<Time>,
     taken_over_at: Time,
-    /// That of the driver in the crane's last answer.
-    driver: Option<Grant>,
+    /// The crane's last answer has named a driver.
+    has_driver: bool,
     /// An earlier connection ended at this time, with a take that may have acted.
     in_doubt_until: Time,
     /// The last release that it has had to repeat.
@@ -123,19 +123,13 @@ impl Order {
     }
 
     /// An assignment that gives control must have been given after this, which follows all its own takes and releases.
-    pub fn commanded_by(&self) -> Time {
+    pub(crate) fn commanded_by(&self) -> Time {
         self.take.given_at.max(self.confirmed.given_at).max(self.released_by)
     }
 
-    /// Its host asks the crane this.
-    pub fn note_question(&mut self, now: Time, question: &Question) {
-        let grants = |it: &&Request| match it.verb {
-            Verb::Repeat => Some(it.grant) == self.driver,
-            verb => matches!(verb, Verb::Control | Verb::Offer),
-        };
-        for request in question.requests.iter().filter(grants) {
-            self.granted_by = self.granted_by.max(now - request.age);
-        }
+    /// Its host asks the crane to give control, for a command with this date. A release need only have a later date.
+    pub(crate) fn note_grant(&mut self, date: Time) {
+        self.granted_by = self.granted_by.max(date);
     }
 
     /// It is about to take the crane over from another console, which may have taken that after an earlier release.
@@ -151,14 +145,13 @@ impl Order {
     /// The crane has answered its host.
     pub fn note_answer(&mut self, now: Time, answer: &Answer) {
         let bound = answer.driver.map(|_| latest_of(now, answer.age));
-        (self.inherited_by, self.driver) =
-            (self.inherited_by.min(bound), answer.driver.map(|it| it.1));
+        (self.inherited_by, self.has_driver) = (self.inherited_by.min(bound), bound.is_some());
     }
 
     /// A release stops the crane's driver at once, since the crane may be out of reach. It has then had an effect, even if
     /// the crane turns out to be another console's.
     pub fn release_stops_driver(&self) -> bool {
-        self.driver.is_some()
+        self.has_driver
     }
 
     /// Whether a take may start.

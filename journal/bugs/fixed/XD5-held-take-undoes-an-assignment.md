@@ -11,6 +11,6 @@ Found by the outside test of desks (a model), on real processes.
 **Fix.** They have [one order](../../decisions/compare-and-set.md). Each grant of control gives the crane a new challenge, and the crane tells its age beside that of its last take. A take that keeps the driver leaves it out.
 The crane's own host judges an assignment against its takes and releases as it writes the question, and a release against its assignments.
 
-**Cost.** 8 bytes in a Busy that has a history. A take that follows an assignment within 250 ms needs one more round trip. One whose handshake crosses an assignment fails, even if it keeps the driver.
+**Cost.** 8 bytes in a Busy that has a history. A take that follows an assignment within 250 ms needs one more round trip. A plain one whose handshake crosses an assignment fails.
 
 **Tests.** `no_command_that_was_held_up_undoes_a_later_one_of_any_kind`, and on real processes `a_take_or_a_cranes_release_that_is_delayed_ends_no_later_drive`.

@@ -75,6 +75,7 @@ impl Turn {
             number: self.number,
             revision: self.condition.revision.filter(|_| self.stage == Stage::Reserving),
             mode: self.wish().mode,
+            dated_ns: self.given().earliest.as_nanos(),
             given_by_ns: self.given().latest.as_nanos(),
             fails_at_ns: self.fails_at.as_nanos(),
             is_committed: self.committed().is_some_and(|it| Some(it.grant) == offered),
@@ -233,7 +234,7 @@ impl Host {
         let turn = self.turn(number);
         let (mut condition, Assign { given, may_end_drive, .. }) = (turn.condition, turn.wish());
         let terms = (given.earliest, *may_end_drive);
-        let verdict = self.name_revision(number, &mut condition, terms);
+        let verdict = self.name_revision(number, &mut condition, terms, false);
         self.turn(number).condition = condition;
         if let Err(refusal) = verdict {
             self.sift(

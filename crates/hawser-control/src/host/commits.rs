@@ -11,7 +11,7 @@ use super::cranes::{Crane, Driver, Queued};
 use super::revisions::MOST_ASKS;
 use super::service::Service;
 use super::{Assign, Failure, Host, Refusal};
-use crate::{Assignment, Cause, Mode, NOBODY};
+use crate::{Assignment, Cause, Mode, NOBODY, Order};
 
 impl Host {
     pub(super) fn queue_commit(&mut self, crane: u16, desk: u16) {
@@ -26,7 +26,7 @@ impl Host {
         &mut self,
         now: Time,
         crane: u16,
-        taken_by: Time,
+        order: &mut Order,
         question: &mut Question,
     ) {
         let mut has_room = true;
@@ -43,7 +43,7 @@ impl Host {
                 self.crane(crane).reserved.push(desk);
                 continue;
             }
-            let commanded_by = taken_by.max(self.cranes[&crane].inherited_by);
+            let commanded_by = order.commanded_by().max(self.cranes[&crane].inherited_by);
             self.sift(desk, |host, command| {
                 let is_old = mode == Mode::Control && command.given.earliest < commanded_by;
                 host.check(command).and(if is_old { Err(Refusal::TooOld) } else { Ok(()) })
@@ -51,6 +51,7 @@ impl Host {
             if self.desks[&desk].turn.is_some() {
                 self.add_commit(now, desk, question);
                 has_room = mode == Mode::Watch;
+                order.note_grant(self.cranes[&crane].granted.earliest);
             }
             self.follow(now, desk);
         }

@@ -16,13 +16,15 @@ use super::service::Service;
 use super::{Effect, Host, Refusal, Stays};
 use crate::note::Stay;
 use crate::order::latest_of;
-use crate::{Assignment, Cause, Given, Mode, NOBODY};
+use crate::{Assignment, Cause, Given, Mode, NOBODY, Order};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Crane {
     pub name: String,
     /// See [`Stay::Since`]. A crane that is not known to have been added has none.
     added_by: Option<u64>,
+    /// It was in this run's first file.
+    is_recalled: bool,
     /// That of its record, once it has answered in the present session.
     pub run: Option<u64>,
     /// Its driver by its last answer, unless a request to end that drive is under way.
@@ -100,12 +102,16 @@ impl Host {
     /// Adds a crane, unless it has that already.
     pub fn add_crane(&mut self, number: u16, name: &str) {
         if !self.cranes.contains_key(&number) {
-            let known = self.first_stays.as_ref().map_or(Some(None), |it| it.get(&number).copied());
+            let known =
+                self.first_stays.as_ref().map_or(Some(None), |it| it.cranes.get(&number).copied());
             let added_by = known.filter(|_| !self.has_started).unwrap_or_else(|| {
                 self.last_grant = self.last_grant.wrapping_add(1);
                 Some(self.last_grant)
             });
-            self.cranes.insert(number, Crane { added_by, ..Crane::default() });
+            self.cranes.insert(
+                number,
+                Crane { added_by, is_recalled: !self.has_started, ..Crane::default() },
+            );
         }
         name.clone_into(&mut self.cranes.entry(number).or_default().name);
         self.offer_question(number);
@@ -113,12 +119,13 @@ impl Host {
 
     /// What its next run should [recall](Self::recall).
     pub fn stays(&self) -> Stays {
-        self.cranes.iter().map(|(&number, it)| (number, it.added_by)).collect()
+        let cranes = self.cranes.iter().map(|(&number, it)| (number, it.added_by)).collect();
+        Stays { line: self.line, cranes }
     }
 
     /// Call it before any crane is added. One that its last run lacked then counts as added, as by a reload.
     pub fn recall(&mut self, stays: Stays) {
-        self.first_stays = Some(stays);
+        (self.line, self.first_stays) = (stays.line, Some(stays));
     }
 
     /// The crane has left the host's file.
@@ -133,7 +140,9 @@ impl Host {
     pub(super) fn stay_of(&self, assignment: &Assignment) -> Option<Stay> {
         let is_it = |it: &&Crane| it.run.is_none() || self.has_crane_of(assignment);
         match self.cranes.get(&assignment.crane).filter(is_it) {
-            Some(crane) => crane.added_by.map(Stay::Since),
+            Some(&Crane { added_by: edit, is_recalled, .. }) => {
+                Some(Stay::Since { edit, line: self.line, is_recalled })
+            }
             None => (!self.is_loading && !self.is_stopping).then_some(Stay::Over),
         }
     }
@@ -201,9 +210,9 @@ impl Host {
         self.desks_of(number).into_iter().for_each(|desk| self.follow(now, desk));
     }
 
-    /// The next question, once. Repeat it until its answer comes, or the session ends. No take or release of the crane
-    /// at this host was given after `taken_by`.
-    pub fn question(&mut self, now: Time, number: u16, taken_by: Time) -> Option<Question> {
+    /// The next question, once. Repeat it until its answer comes, or the session ends. The `order` is that of the crane's
+    /// takes and releases at this host.
+    pub fn question(&mut self, now: Time, number: u16, order: &mut Order) -> Option<Question> {
         let crane = self.cranes.get_mut(&number).filter(|it| it.has_question())?;
         let mut asked = Vec::new();
         for request in std::mem::take(&mut crane.queued) {
@@ -216,7 +225,7 @@ impl Host {
         let requests = asked.iter().map(request).collect();
         let mut question = Question { number: self.last_question, requests, ..Question::default() };
         (crane.number, crane.asked, crane.has_news) = (self.last_question, Some(asked), false);
-        self.add_commits(now, number, taken_by, &mut question);
+        self.add_commits(now, number, order, &mut question);
         Some(question)
     }
 

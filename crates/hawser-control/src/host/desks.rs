@@ -46,6 +46,8 @@ pub(super) struct Desk {
     pub released_by: Time,
     /// No other command in the revision of its claim was given after this.
     pub others_by: Time,
+    /// The date of the last assignment that it has taken is not before this.
+    pub dated_from: Time,
     /// Until then a crane that its claim does not name may deliver its commands.
     pub trail_until: Option<Time>,
     /// The last grant that its crane has listed to this host, with the run of that record.
@@ -148,6 +150,7 @@ impl Desk {
             Some(note::Service {
                 assignment: Assignment { operator, ..it.assignment.clone() },
                 began: it.began?,
+                revision: it.revision,
                 is_confirmed: it.is_confirmed,
                 has_crane: it.is_listed,
                 takes_commands: it.drives && it.step >= Step::Desk,
@@ -251,12 +254,13 @@ impl Host {
         }
     }
 
-    /// Takes in a claim that is newer than the desk's last.
-    pub fn handle_claim(&mut self, now: Time, number: u16, claim: Claim) {
+    /// Takes in a claim that was not written before `sent_at`, and is newer than the desk's last.
+    pub fn handle_claim(&mut self, now: Time, number: u16, claim: Claim, sent_at: Time) {
         let Some(desk) = self.desks.get_mut(&number) else { return };
         let bound = latest_of(now, TimeDelta::from_nanos(claim.age_ns));
         let is_known = desk.claim_since(0).is_some_and(|it| it.revision == claim.revision);
         desk.others_by = if is_known { bound.min(desk.others_by) } else { bound };
+        desk.dated_from = desk.dated_from.max(sent_at - TimeDelta::from_nanos(claim.date_age_ns));
         desk.trail_until = Some(now + TimeDelta::from_nanos(claim.trail_ns));
         let wants_reply = claim.wants_reply;
         (desk.claim, desk.freed) = (Some(claim), None);

@@ -23,6 +23,7 @@ mod service;
 use std::collections::{BTreeMap, VecDeque};
 
 use hawser_wire::format::record::Grant;
+use serde::{Deserialize, Serialize};
 
 pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Failure, Refusal, Release};
 use self::cranes::Crane;
@@ -30,8 +31,14 @@ use self::desks::Desk;
 pub use self::desks::Listing;
 use crate::{Assignment, Cause};
 
-/// The cranes of a host's file, each with the number of its stay there if it is known to have been added.
-pub type Stays = BTreeMap<u16, Option<u64>>;
+/// What a host's next run should [recall](Host::recall) of its file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stays {
+    /// It names all the runs that have recalled each other.
+    line: u64,
+    /// Each crane, with the edit that has added it if that is known.
+    pub cranes: BTreeMap<u16, Option<u64>>,
+}
 
 /// All that one host knows of its cranes and desks, each by its number. Poll its [effects](Self::poll_effect) after each call.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -45,6 +52,8 @@ pub struct Host {
     last_question: u64,
     /// Those of its last run.
     first_stays: Option<Stays>,
+    /// See [`Stays::line`].
+    line: u64,
     /// It has read its first file.
     has_started: bool,
     /// Its file is being read, so a desk that is missing may be about to come.
@@ -92,6 +101,7 @@ impl Host {
             last_grant,
             last_question,
             first_stays: None,
+            line: seed,
             has_started,
             is_loading,
             is_stopping,

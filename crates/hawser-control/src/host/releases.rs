@@ -116,7 +116,8 @@ impl Host {
         }
     }
 
-    /// Has the desk judge its releases, and drops those that it has obeyed or must refuse.
+    /// Has the desk judge its releases, and drops those that it must refuse. Doubt counts for a stop only while its caller
+    /// waits, since that may have assigned the desk again just after a failure.
     pub(super) fn judge_releases(&mut self, number: u16) {
         for index in (0..self.desks[&number].releases.len()).rev() {
             let desk = &self.desks[&number];
@@ -133,6 +134,7 @@ impl Host {
                     number,
                     &mut release.condition,
                     (given.earliest, may_end_drive),
+                    release.caller.is_some(),
                 ),
             };
             self.desk(number).releases[index] = release;
@@ -312,7 +314,7 @@ mod tests {
             let mut desk = crate::Desk::restarted(now);
             desk.add_host(0, "host");
             desk.handle_offer(now, 0, &host.offer(now, 1).unwrap(), now);
-            host.handle_claim(now, 1, desk.claim(now, 0, true));
+            host.handle_claim(now, 1, desk.claim(now, 0, true), now);
             host.set_desk_heard(1, false);
             assert_eq!(outcome(&mut host), None);
             host.set_desk_expected(1, !stays_silent);

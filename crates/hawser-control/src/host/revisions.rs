@@ -20,11 +20,14 @@ pub(super) struct Condition {
 impl Host {
     /// Names the desk's revision if all other hosts' commands in that were given by this time. After a refusal, no
     /// revision that the condition has named can come again.
+    ///
+    /// The notes' delays leave it open which of two close commands came first. One that `wins_in_doubt` is then the later.
     pub(super) fn name_revision(
         &mut self,
         number: u16,
         condition: &mut Condition,
         (given_from, may_end_drive): (Time, bool),
+        wins_in_doubt: bool,
     ) -> Result<(), Refusal> {
         let desk = &self.desks[&number];
         let Some(claim) = desk.claim_since(0) else { return Ok(()) };
@@ -39,10 +42,13 @@ impl Host {
         } else if desk.others_by <= given_from {
             condition.revision = Some(claim.revision);
         } else if claim.rival.is_none() && claim.seen >= condition.ticket {
-            if condition.asks == MOST_ASKS {
+            if condition.asks < MOST_ASKS {
+                (condition.asks, condition.ticket) = (condition.asks + 1, self.probe(number));
+            } else if wins_in_doubt && desk.dated_from <= given_from {
+                condition.revision = Some(claim.revision);
+            } else {
                 return Err(Refusal::TooOld);
             }
-            (condition.asks, condition.ticket) = (condition.asks + 1, self.probe(number));
         }
         Ok(())
     }

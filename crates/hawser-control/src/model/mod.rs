@@ -25,6 +25,7 @@ mod port;
 mod reading;
 mod refusals;
 mod sight;
+mod stops;
 mod stories;
 mod takes;
 mod world;

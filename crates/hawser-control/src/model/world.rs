@@ -277,10 +277,11 @@ impl World {
                 }
             }
             Action::FromDesk(host, desk) => {
-                let (claim, _) = self.link(host, desk).claims.pop_front().expect("it was listed");
+                let (claim, at) = self.link(host, desk).claims.pop_front().expect("it was listed");
                 let rules = &mut self.hosts[host].rules;
                 rules.set_distance(desk, (self.direct >> desk & 1 == 1).then_some(TimeDelta::ZERO));
-                rules.handle_claim(Clock::Host(host).at(self.now), desk, claim);
+                let [now, sent_at] = [self.now, at].map(|it| Clock::Host(host).at(it));
+                rules.handle_claim(now, desk, claim, sent_at);
             }
             Action::Reconnect(host, desk) => self.reconnect(host, desk),
             Action::Connect(desk) => {
@@ -422,9 +423,7 @@ impl World {
                 Effect::Ask { crane } => {
                     let ToCrane { console: Console { order, .. }, question, .. } =
                         &mut cranes[usize::from(crane)];
-                    if let Some(new) = rules.question(now, crane, order.commanded_by()) {
-                        order.note_question(now, question.insert(new));
-                    }
+                    *question = rules.question(now, crane, order).or(question.take());
                 }
                 Effect::Tell { desk } => self.send_offer(host, desk),
                 Effect::Done { command, outcome } => {

@@ -33,23 +33,27 @@ impl Arrival {
         self.connected_after.map_or(Time::default(), |it| given_at(it) + STARTS_WITHIN)
     }
 
-    /// A client's date may be too early by as long as its list took.
-    pub fn of_dated(self, listed_at: Time) -> Given {
-        Given { earliest: listed_at.min(self.connected_by), latest: self.connected_by }
+    /// A client's date may be too early by as long as its list took. It may have connected before that, as a pool does.
+    pub fn of_dated(self, now: Time, listed_at: Time) -> Given {
+        let earliest = if listed_at <= now { listed_at } else { self.connected_by };
+        Given { earliest, latest: earliest.max(self.connected_by) }
     }
 
     /// One with no date may have waited for this process, or for all the machine. No command came here meanwhile.
-    pub fn of_release(self, listed_at: Option<Time>) -> Given {
+    pub fn of_release(self, now: Time, listed_at: Option<Time>) -> Given {
         let waited_from =
             self.connected_after.filter(|&it| self.accepted_at - it > HAS_WAITED_FROM);
         let stood_still_by = self.stalled_from.or(waited_from).map(|it| it + HAS_WAITED_FROM);
-        self.of_dated(listed_at.or(stood_still_by).unwrap_or(self.connected_by))
+        let undated = stood_still_by.map_or(self.connected_by, |it| it.min(self.connected_by));
+        self.of_dated(now, listed_at.unwrap_or(undated))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const NOW: Time = Time::from_nanos(5_200_000_000);
 
     fn at(millis: u64) -> Time {
         Time::from_nanos(millis * 1_000_000)
@@ -62,20 +66,26 @@ mod tests {
     #[test]
     fn a_release_that_has_waited_may_be_from_any_time_of_the_pause_until_it_connected() {
         let local = Arrival::between(Some(at(900)), at(2_000));
-        assert_eq!(local.of_release(None), between(1_200, 2_000));
+        assert_eq!(local.of_release(NOW, None), between(1_200, 2_000));
         for (connected, earliest) in [(1_100, 1_100), (1_900, 1_200)] {
             let remote = Arrival { connected_by: at(connected), ..local };
-            assert_eq!(remote.of_release(None), between(earliest, connected));
+            assert_eq!(remote.of_release(NOW, None), between(earliest, connected));
         }
-        assert_eq!(local.of_release(Some(at(1_800))), between(1_800, 2_000));
+        assert_eq!(local.of_release(NOW, Some(at(1_800))), between(1_800, 2_000));
     }
 
     #[test]
-    fn a_date_can_only_make_a_command_older() {
+    fn a_command_on_an_early_connection_counts_from_its_date() {
+        let arrival = Arrival::between(Some(at(4_000)), at(4_100));
+        assert_eq!(arrival.of_release(NOW, Some(at(4_900))), between(4_900, 4_900));
+    }
+
+    #[test]
+    fn a_date_from_the_future_makes_no_command_younger() {
         let arrival = Arrival::between(Some(at(5_000)), at(5_100));
-        assert_eq!(arrival.of_release(None), between(5_100, 5_100));
+        assert_eq!(arrival.of_release(NOW, None), between(5_100, 5_100));
         for (listed_at, given, start_by) in [(9_000, 5_100, 7_000), (4_000, 4_000, 6_000)] {
-            assert_eq!(arrival.of_dated(at(listed_at)), between(given, 5_100));
+            assert_eq!(arrival.of_dated(NOW, at(listed_at)), between(given, 5_100));
             assert_eq!(arrival.start_by(Some(at(listed_at))), at(start_by));
         }
     }

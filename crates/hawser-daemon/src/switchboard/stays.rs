@@ -7,6 +7,7 @@ use std::path::Path;
 
 use hawser_control::Stays;
 use hawser_io::{open_boot_file, remove_boot_file};
+use hawser_proto::PublicKey;
 
 pub(super) struct SavedStays {
     name: String,
@@ -14,9 +15,9 @@ pub(super) struct SavedStays {
 }
 
 impl SavedStays {
-    /// Those of the last run of this configuration file.
-    pub fn open(file: &Path) -> Self {
-        let hash = blake3::hash(file.as_os_str().as_encoded_bytes());
+    /// Those of the last run of this configuration file. Two containers may have theirs at one path, but not one key.
+    pub fn open(file: &Path, key: PublicKey) -> Self {
+        let hash = blake3::hash(&[&key.0, file.as_os_str().as_encoded_bytes()].concat());
         let name = format!("hawser-cranes-{:.16}", hash.to_hex());
         let text = open_boot_file(&name, false).and_then(io::read_to_string);
         Self { saved: text.ok().and_then(|it| serde_json::from_str(&it).ok()), name }
@@ -28,7 +29,7 @@ impl SavedStays {
 
     /// An endpoint that has never had a crane for desks writes nothing.
     pub fn save(&mut self, stays: Stays) {
-        if self.saved.as_ref().map_or(stays.is_empty(), |it| *it == stays) {
+        if self.saved.as_ref().map_or(stays.cranes.is_empty(), |it| *it == stays) {
             return;
         }
         let text = serde_json::to_vec(&stays).expect("its keys are numbers");

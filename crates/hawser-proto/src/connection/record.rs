@@ -5,7 +5,7 @@ use hawser_wire::format::control::StreamFrame;
 use hawser_wire::format::record::{Answer, Question};
 use hawser_wire::{Console, PublicKey, TICK, Time};
 
-use super::{Connection, Handshake};
+use super::Connection;
 use crate::clock::ClockBound;
 
 /// An answer goes with the control packets of so many ticks. If all are lost, the question is repeated.
@@ -172,9 +172,6 @@ impl Connection {
     /// At a host: repeats this question until it is [answered](Self::poll_answer), or the session ends. With no session it
     /// waits for the next.
     pub fn ask(&mut self, now: Time, question: Question) {
-        if let Handshake::Initiator(initiator) = &mut self.handshake {
-            initiator.order.note_question(now, &question);
-        }
         self.desks.asking = Some(Asking { question, answer: None, is_news: false }.into());
         if self.session.is_some() {
             self.tell_soon(now);

@@ -135,6 +135,23 @@ impl ReleaseId {
     }
 }
 
+impl SessionId {
+    /// The bits of a challenge that count the grants of control.
+    const GRANTS: u64 = 0xff_ffff;
+
+    /// This challenge after a desk has got control.
+    #[doc(hidden)]
+    pub fn after_grant(self) -> Self {
+        Self(self.for_any_driver().0 | ((self.0 & Self::GRANTS) % Self::GRANTS + 1))
+    }
+
+    /// What a take that keeps the driver has in the place of this challenge. No grant changes it.
+    #[doc(hidden)]
+    pub fn for_any_driver(self) -> Self {
+        Self(self.0 & !Self::GRANTS)
+    }
+}
+
 /// A console's word that it has given control up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Release {

@@ -1,0 +1,117 @@
+//! A stop wins against all that has an earlier date, and nothing stale stops a drive.
+
+use hawser_wire::TimeDelta;
+
+use super::faults::Fault;
+use super::judge::Outcome;
+use super::port::Command;
+use super::stories::{ROUTES, Story, TAKEOVER, for_desk, give};
+use super::world::{Action, World};
+use crate::Mode::Control;
+use crate::{Given, Host};
+
+const FREE: Command = Command::Free { crane: 0, host: 0 };
+
+impl World {
+    /// The command arrives now, with a date of so many ms ago.
+    fn give_dated(&mut self, host: usize, command: Command, age: u64) {
+        let place = self.send(host, command, (self.now - TimeDelta::from_millis(age)).into());
+        self.arrive(place);
+        self.conclude();
+    }
+
+    /// So many times each wire delivers what it has had for 40 ms.
+    fn deliver_slowly(&mut self, rounds: usize) {
+        for _ in 0..rounds {
+            self.pass(TimeDelta::from_millis(40));
+            let mut due = Vec::new();
+            self.deliveries(&mut due);
+            due.into_iter().for_each(|it| _ = super::chance::replay(self, &[it]));
+        }
+    }
+
+    fn outcome_of(&self, command: Command) -> Outcome {
+        self.counts.answers.iter().rfind(|it| it.0 == command).expect("it has an answer").1
+    }
+}
+
+#[test]
+fn a_release_at_another_host_wins_against_an_earlier_assignment_however_far_the_desk_is() {
+    for direct in ROUTES {
+        for rounds in 1..12 {
+            let mut world = World::new(1, (1, direct), false);
+            world.give_dated(0, Command::control(0, 0), 0);
+            world.deliver_slowly(rounds);
+            world.give_dated(1, for_desk(0, None), 0);
+            world.deliver_slowly(45);
+            assert_eq!((world.heal(), world.drive_of(0)), (None, None), "{direct} {rounds}");
+            assert_eq!(world.outcome_of(for_desk(0, None)), Outcome::Done, "{direct} {rounds}");
+        }
+    }
+}
+
+#[test]
+fn a_cranes_release_wins_against_an_assignment_with_an_earlier_date_that_arrives_first() {
+    for direct in ROUTES {
+        let mut world = World::new(1, (1, direct), false);
+        let [dated, released] = [100, 400].map(|it| world.now + TimeDelta::from_millis(it));
+        world.pass(TimeDelta::from_millis(500));
+        for (command, date) in [(Command::control(0, 0), dated), (FREE, released)] {
+            let place = world.send(0, command, Given::from(date));
+            world.arrive(place);
+            world.conclude();
+            world.deliver(0);
+            assert_eq!(world.outcome_of(command), Outcome::Done, "{direct} {command:?}");
+        }
+        assert_eq!((world.heal(), world.drive_of(0)), (None, None));
+    }
+}
+
+/// The desk has had no offer of the first host's since that has got the crane.
+#[test]
+fn a_cranes_release_that_has_failed_ends_no_drive_that_the_next_host_has_confirmed() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.fail(TAKEOVER);
+        story.1.push(Action::ToDesk(0, 0));
+        story.fail(Fault::Session { crane: 0, host: 0 });
+        story.cut_from_crane(0);
+        story.act(give(0, FREE));
+        story.fail(Fault::TimePasses);
+        story.fail(TAKEOVER);
+        assert!(story.command(1, 0, Some(Control)));
+        assert!(story.drives_after(&[Action::ToDesk(0, 0)]), "{direct}");
+    }
+}
+
+/// What it recalls lacks the crane. That is from its own last run, or from one that has never served the desk.
+#[test]
+fn a_host_that_recalls_another_runs_file_ends_no_drive() {
+    for (direct, is_own) in ROUTES.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        let mut stays = if is_own { story.0.hosts[0].rules.stays() } else { Host::new(7).stays() };
+        stays.cranes.clear();
+        story.0.act(Action::Fault(Fault::HostRestarts(0)));
+        let mut rules = Host::new(1 << 60);
+        rules.recall(stays);
+        rules.add_crane(0, "");
+        rules.add_desk(0, true, Some(0));
+        rules.set_loading(false);
+        story.0.hosts[0].rules = rules;
+        story.deliver();
+        assert_eq!(story.0.desks[0].assignment().is_none(), is_own, "{direct}");
+    }
+}
+
+/// The desk is beside the first host, and far from the second. `journal/bugs/open` has it as KD2.
+#[test]
+#[should_panic(expected = "left: Refused")]
+fn an_assignment_that_follows_another_hosts_answer_at_once_is_done() {
+    let mut story = Story(World::new(1, (1, 0), false), Vec::new());
+    story.fail(TAKEOVER);
+    story.cut_from_desk(1);
+    story.act(give(0, for_desk(0, None)));
+    story.0.give_dated(1, Command::control(0, 0), 0);
+    story.0.deliver_slowly(45);
+    assert_eq!(story.0.outcome_of(Command::control(0, 0)), Outcome::Done);
+}
