@@ -50,6 +50,8 @@ pub struct Order {
     /// The date of its last command that gave a desk control, and a time by which all before its session were given.
     granted_by: Time,
     inherited_by: Option<Time>,
+    /// When its last take came, and its last takeover.
+    take_came_at: Time,
     taken_over_at: Time,
     /// The crane's last answer has named a driver.
     has_driver: bool,
@@ -109,13 +111,22 @@ impl Order {
 
     /// What holds for the next connection, which may reach the crane in another state.
     pub fn for_successor(&self, now: Time, has_take_in_doubt: bool) -> Self {
-        let Self { confirmed, released_by, granted_by, inherited_by, taken_over_at, .. } = *self;
+        let Self {
+            confirmed,
+            released_by,
+            granted_by,
+            inherited_by,
+            take_came_at,
+            taken_over_at,
+            ..
+        } = *self;
         let in_doubt_until = if has_take_in_doubt { now } else { self.in_doubt_until };
         Self {
             confirmed,
             released_by,
             granted_by,
             inherited_by,
+            take_came_at,
             taken_over_at,
             in_doubt_until,
             ..Self::default()
@@ -124,7 +135,7 @@ impl Order {
 
     /// An assignment that gives control must have been given after this, which follows all its own takes and releases.
     pub(crate) fn commanded_by(&self) -> Time {
-        self.take.given_at.max(self.confirmed.given_at).max(self.released_by)
+        self.take_came_at.max(self.confirmed.given_at).max(self.released_by)
     }
 
     /// Its host asks the crane to give control, for a command with this date. A release need only have a later date.
@@ -166,7 +177,8 @@ impl Order {
     }
 
     /// An admitted take starts.
-    pub fn begin_take(&mut self, given_at: Time) {
+    pub fn begin_take(&mut self, now: Time, given_at: Time) {
+        self.take_came_at = now;
         self.take = Take { given_at };
         (self.questions, self.keeps_driver) = (MOST_QUESTIONS, false);
     }

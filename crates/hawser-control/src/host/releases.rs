@@ -184,7 +184,6 @@ impl Host {
     /// A desk that is heard says what it has stopped driving, until some host brings it the crane's word on that.
     fn outcome_of(&mut self, number: u16, release: &Pending) -> Option<Result<(), Failure>> {
         let desk = &self.desks[&number];
-        let ends_a_drive = || self.ends(number).any(|it| it.is_of_driver);
         match desk.claim_since(0).filter(|_| release.is_obeyed).map(|it| &it.holding) {
             _ if desk
                 .turn
@@ -194,7 +193,7 @@ impl Host {
                 None
             }
             Some(it) if it.assignment.is_some() => Some(Err(Failure::Unknown(Cause::Displaced))),
-            Some(it) if it.leaving.is_none() && !it.is_unsettled && !ends_a_drive() => Some(Ok(())),
+            Some(it) if it.leaving.is_none() && !it.is_unsettled => Some(Ok(())),
             _ if self.ends(number).next().is_some() => None,
             // A desk that is heard may be deaf, so its crane is asked too.
             _ if desk.is_heard && !self.is_unaware(number) => None,

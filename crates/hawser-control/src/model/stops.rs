@@ -115,3 +115,27 @@ fn an_assignment_that_follows_another_hosts_answer_at_once_is_done() {
     story.0.deliver_slowly(45);
     assert_eq!(story.0.outcome_of(Command::control(0, 0)), Outcome::Done);
 }
+
+/// The take has the earlier date, but has come since the assignment's list.
+#[test]
+fn an_assignment_that_was_listed_before_a_take_came_is_refused() {
+    let mut story = Story(World::new(1, (1, 0), false), Vec::new());
+    story.0.pass(TimeDelta::from_millis(1_000));
+    story.0.give_dated(0, Command::Take { crane: 0, host: 0, keeps_driver: false }, 600);
+    story.deliver();
+    story.0.give_dated(0, Command::control(0, 0), 300);
+    assert_eq!((story.0.heal(), story.0.drive_of(0)), (None, None));
+    assert_eq!(story.0.outcome_of(Command::control(0, 0)), Outcome::Refused);
+}
+
+#[test]
+fn a_desk_that_has_left_a_dead_crane_for_another_of_its_host_can_be_released() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(2, (1, direct), true), Vec::new());
+        story.cut_from_crane(0);
+        story.act(give(0, Command::control(0, 1)));
+        story.fail(Fault::TimePasses);
+        assert!(story.command(0, 0, None), "{direct}");
+        assert_eq!(story.0.heal(), None);
+    }
+}

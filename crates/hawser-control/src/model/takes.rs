@@ -81,7 +81,7 @@ impl World {
         {
             return self.clients.answer(place, Outcome::Refused);
         }
-        console.order.begin_take(given.earliest);
+        console.order.begin_take(given.latest, given.earliest);
         if keeps_driver {
             console.order.keep_driver();
         }
