@@ -41,6 +41,16 @@ A receiver raises its note only after the report has gone to the adapter, so a c
 - A sender that boots, or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
 - The receiver's list of ends in memory, `last_place.rs` and the marks for "may have more" are gone.
 
+## The outside checker
+
+The checker of the outside test of the core played 30 random ports of 20 s, with about 100 faults each, on crowded cores. 25 held with all its rules.
+
+| runs | what broke | verdict |
+| --- | --- | --- |
+| 1 | a sender's outcomes were one short of its sends | a fault of the first fix of [XC4](../bugs/fixed/XC4-sender-does-not-count-late-messages.md), since mended |
+| 3 | `lost_after_end` began below the reader's next number | it repeats losses after a crash, as [XC2](../bugs/fixed/XC2-crash-leaves-messages-in-hand-with-no-number.md)'s fix does. With that rule split, further runs named nothing that was delivered |
+| 1 | three streams' last 34 to 40 commands had no number at their crane, in a run where control also changed with no command | **not traced.** Its record was not kept, and four more runs of that seed (26) held |
+
 ## What it costs
 
 | for each | cost |

@@ -13,4 +13,4 @@ It reserves them and does not bind them, so that a worker still opens its own. A
 
 **Cost.** A hash and a look at the notes for each gateway, at a start and a reload.
 
-**Test.** `no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot_or_a_reload`, which failed before. The four scripts held.
+**Test.** `no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot_or_a_reload`, which failed before. The scripts of XL10, XL12 and XF13 held. That of XS1 was not played to its end, for lack of idle cores.
