@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, thread};
 
-use hawser_testkit::eventually;
+use hawser_testkit::{Standstills, eventually};
 use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use serde_json::Value;
@@ -18,6 +18,10 @@ use crate::fixture::Fixture;
 const LAB: &str = "lab lab.toml --json --stall-ms 50";
 /// A test learns from it that the traffic has started. No message needs that path while the fibre works.
 const MARK: &str = r#"do = "pause_relay", path = "5g", at_s = 0.2"#;
+/// A stall strikes what is sent in so much more than its own time.
+const ALSO_STRUCK: Duration = Duration::from_millis(360);
+/// The scenario's.
+const SECONDS: f64 = 4.0;
 
 /// Whether this machine permits real-time threads. If not, the test is skipped.
 pub fn may_watch() -> bool {
@@ -28,13 +32,16 @@ pub fn may_watch() -> bool {
     may
 }
 
+/// Most misses must be clean, but for those that the test's own `standstills` can have struck.
 #[track_caller]
-fn assert_fails_for_clean_misses(report: &Value) {
+fn assert_fails_for_clean_misses(report: &Value, standstills: &Standstills) {
     let main = &report["verdict"]["streams"]["main"];
     let [all, clean] = ["all", "clean"].map(|part| number(&main[part]["missed"]));
     assert_eq!(main["all"]["sent"], report["sent"]);
     assert_eq!(main["all"]["missed"], report["missed"]);
-    assert!(all > 100.0 && clean > all / 2.0, "{report:#}");
+    let struck_share = standstills.total(ALSO_STRUCK).as_secs_f64() / SECONDS;
+    let excused = (number(&report["sent"]) * struck_share).min(all - clean);
+    assert!(all > 100.0 && clean > (all - excused) / 2.0, "{excused} are excused: {report:#}");
     assert_eq!(report["pass"], false);
     assert!(report["failures"].to_string().contains("main: of the clean messages"), "{report:#}");
 }
@@ -83,7 +90,9 @@ fn the_misses_of_a_planted_hang_stay_clean() {
     let relay = format!("[ $1 = endpoint ] || ({hangs}) >/dev/null 2>&1 &");
     fixture.write("hangs", &format!("#!/bin/sh\n{relay}\nexec {hawser} \"$@\"\n"));
     fs::set_permissions(fixture.path("hangs"), fs::Permissions::from_mode(0o755)).unwrap();
-    assert_fails_for_clean_misses(&safe_report(&fixture, &format!("{LAB} --program ./hangs")));
+    let standstills = Standstills::from_now();
+    let report = safe_report(&fixture, &format!("{LAB} --program ./hangs"));
+    assert_fails_for_clean_misses(&report, &standstills);
 }
 
 #[test]
@@ -93,7 +102,8 @@ fn the_misses_of_a_scenarios_own_pause_stay_clean() {
     }
     let pause = r#"do = "pause_relay", path = "fibre", at_s = 0.5, for_s = 0.3, every_s = 1"#;
     let fixture = fixture(&[pause, r#"do = "cut", path = "5g", at_s = 0"#]);
-    assert_fails_for_clean_misses(&safe_report(&fixture, LAB));
+    let standstills = Standstills::from_now();
+    assert_fails_for_clean_misses(&safe_report(&fixture, LAB), &standstills);
 }
 
 #[test]
@@ -101,6 +111,7 @@ fn the_misses_of_an_overloaded_thread_stay_clean() {
     if !may_watch() {
         return;
     }
+    let standstills = Standstills::from_now();
     let report = report_with(&fixture(&[MARK]), "--pps 800", |lab| {
         // No load can delay the threads that look for stalls.
         let threads = |pid| fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
@@ -134,5 +145,5 @@ fn the_misses_of_an_overloaded_thread_stay_clean() {
             is_over.store(true, Relaxed);
         });
     });
-    assert_fails_for_clean_misses(&report);
+    assert_fails_for_clean_misses(&report, &standstills);
 }

@@ -11,6 +11,7 @@ use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use super::{may_make_devices, on, reaches};
+use crate::accounts::status;
 use crate::fixture::{Fixture, Service};
 use crate::namespace::{run, wire, within};
 
@@ -110,6 +111,26 @@ impl Port {
         eventually(command, || within(console, || program.output().unwrap().status.success()));
     }
 
+    /// Its reset may be a single message of the tunnel. Once the crane has reported a loss, it must write to learn of it.
+    #[track_caller]
+    fn expect_reset_at_server(&self, mut served: TcpStream) {
+        let crane = self.crane.as_ref().unwrap().pid();
+        served.set_nonblocking(true).unwrap();
+        eventually("the server's socket is reset", || {
+            let mut outcome = served.read(&mut [0; 8]).map_err(|it| it.kind());
+            if outcome == Err(ErrorKind::WouldBlock) {
+                if within("crane", || status(crane)).messages.lost == 0 {
+                    return false;
+                }
+                std::io::stderr().write_all(b"POKE\n").ok();
+                let Err(error) = served.write(b"?") else { return false };
+                outcome = Err(error.kind());
+            }
+            assert_eq!(outcome, Err(ErrorKind::ConnectionReset));
+            true
+        });
+    }
+
     fn lose_control(&self, command: &str, console: &str) {
         let is_north = |it: &Option<String>| it.as_deref() == Some("north");
         self.north.wait_for(|it| matches!(it, Event::Controller { console } if is_north(console)));
@@ -183,7 +204,8 @@ fn the_crane_stops_a_tcp_write_of_which_no_running_process_knows_the_time() {
         }
         reaches("north", "10.88.0.2");
         run("ip -n north route delete blackhole 10.50.0.1");
-        [served, client].into_iter().for_each(expect_reset);
+        port.expect_reset_at_server(served);
+        expect_reset(client);
     }
 }
 
@@ -201,7 +223,7 @@ fn a_write_after_a_release_that_was_not_confirmed_does_not_follow_the_next_take(
         scope.spawn(|| run("sleep 0.5; ip -n north route delete blackhole 10.1.0.2"));
         port.command("take", "north");
     });
-    expect_reset(served);
+    port.expect_reset_at_server(served);
 }
 
 /// The host repeats the write only after both ends have forgotten the release.
@@ -217,7 +239,8 @@ fn restarts_of_both_ends_let_no_write_through_to_a_crane_with_no_list() {
     port.restart();
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
-    [served, client].into_iter().for_each(expect_reset);
+    port.expect_reset_at_server(served);
+    expect_reset(client);
 }
 
 /// The other host has the same key, so the crane's controller has the same number throughout.
@@ -240,7 +263,8 @@ fn a_write_does_not_follow_a_hand_over_by_generation_and_back() {
         port.north.reload().unwrap();
         reaches("north", "10.88.0.2");
         run("ip -n north route delete blackhole 10.50.0.1");
-        [served, client].into_iter().for_each(expect_reset);
+        port.expect_reset_at_server(served);
+        expect_reset(client);
     }
 }
 
@@ -286,7 +310,8 @@ fn a_crash_of_the_console_after_a_release_that_was_not_confirmed_lets_no_write_t
     port.north = start(&port.fixture, "north");
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
-    [served, client].into_iter().for_each(expect_reset);
+    port.expect_reset_at_server(served);
+    expect_reset(client);
 }
 
 /// The trial has other memory than the service, and the crane never hears of its release.
@@ -309,7 +334,8 @@ fn a_service_keeps_no_connection_from_before_a_trial_by_hand() {
     port.north = start(&port.fixture, "north");
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
-    [served, client].into_iter().for_each(expect_reset);
+    port.expect_reset_at_server(served);
+    expect_reset(client);
 }
 
 /// Both ends run with no tunnel, so no guard sees the release or the take.
@@ -334,7 +360,8 @@ fn a_tunnel_keeps_no_connection_from_before_a_run_of_its_file_without_it() {
     port.restart();
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
-    [served, client].into_iter().for_each(expect_reset);
+    port.expect_reset_at_server(served);
+    expect_reset(client);
 }
 
 /// The same, but the runs are of other files with the same keys.
@@ -360,7 +387,8 @@ fn a_tunnel_keeps_no_connection_from_before_a_run_of_its_key_from_another_file()
     port.restart();
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
-    [served, client].into_iter().for_each(expect_reset);
+    port.expect_reset_at_server(served);
+    expect_reset(client);
 }
 
 #[test]
@@ -387,7 +415,8 @@ fn while_control_stays_a_connection_outlasts_restarts_but_not_a_boot() {
     port.restart();
     reaches("desk", "10.50.0.1");
     client.write_all(b"of unknown age").unwrap();
-    [served, client].into_iter().for_each(expect_reset);
+    port.expect_reset_at_server(served);
+    expect_reset(client);
 }
 
 #[test]
