@@ -512,6 +512,7 @@ fn the_short_life_of_a_drives_tokens_is_no_reason_for_the_alert_about_expiry() {
 #[test]
 fn a_desk_that_comes_from_another_crane_makes_nothing_late_for_this_ones_watchers() {
     let inventory = INVENTORY.replace("ROUTE", "direct").replace("\"7\"", "\"7-8\"");
+    let standstills = hawser_testkit::Standstills::from_now();
     let Some(site) = Site::start(&inventory) else { return };
     let file = "fleet/cranes/crane-0008.toml";
     site.fixture.edit(file, ":7300", ":7310");
@@ -529,5 +530,9 @@ fn a_desk_that_comes_from_another_crane_makes_nothing_late_for_this_ones_watcher
     await_messages(&screen);
     site.command(NORTH, "desk control desk-0001 crane-0007");
     (0..8).for_each(|_| site.await_pictures());
-    assert_eq!(site.lines(RECORDER, "late"), Vec::<Value>::new());
+    // A standstill may make the pictures of its own time late, and those of the 500 ms to resume. They are 2 ms apart.
+    let lines = site.lines(RECORDER, "late");
+    let late: u64 = lines.iter().map(|it| it["count"].as_u64().unwrap()).sum();
+    let excused = standstills.total(Duration::from_millis(500)).as_millis() as u64 / 2;
+    assert!(late <= excused, "{excused} are excused: {lines:?}");
 }

@@ -231,7 +231,9 @@ fn an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane() 
 fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
     let Some(terminal) = Terminal::start() else { return };
     let port = &terminal.port;
-    for order in [[0, 1], [1, 0]] {
+    // Returns false if a stall has made the release too old.
+    let play = |order: [usize; 2]| {
+        let began = Instant::now();
         let [first, second] = [(); 2].map(|()| {
             thread::sleep(Duration::from_millis(200));
             port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"].take()
@@ -243,10 +245,18 @@ fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
             ),
             ("DELETE", serde_json::json!({ "listed_at": second })),
         ];
-        for (method, body) in order.map(|it| &commands[it]) {
-            port.outcome("tos", HOST, &format!("{method} {DESK}"), &body.to_string());
+        let answers = order.map(|it| &commands[it]).map(|(method, body)| {
+            (*method, port.outcome("tos", HOST, &format!("{method} {DESK}"), &body.to_string()))
+        });
+        if answers.contains(&("DELETE", "too_old".into())) && began.elapsed() > TOO_LONG {
+            confirm(&terminal, "desk release desk-0001");
+            return false;
         }
-        assert_eq!(terminal.modes(), "- - -");
+        assert_eq!(terminal.modes(), "- - -", "{answers:?}");
+        true
+    };
+    for order in [[0, 1], [1, 0]] {
+        eventually("the release is in time", || play(order));
     }
 }
 

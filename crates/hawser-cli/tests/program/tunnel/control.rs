@@ -25,6 +25,8 @@ const NETWORK: &str = "
     ip -n plc route add default via 10.50.0.2
     for host in north crane; do ip netns exec $host sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'; done";
 const PLC: &str = "10.50.0.1:502";
+/// What a server writes to learn whether its connection is reset.
+const PROBE: u8 = b'?';
 
 /// A crane with two consoles, of which only `north` has a tunnel.
 struct Port {
@@ -122,8 +124,7 @@ impl Port {
                 if within("crane", || status(crane)).messages.lost == 0 {
                     return false;
                 }
-                std::io::stderr().write_all(b"POKE\n").ok();
-                let Err(error) = served.write(b"?") else { return false };
+                let Err(error) = served.write(&[PROBE]) else { return false };
                 outcome = Err(error.kind());
             }
             assert_eq!(outcome, Err(ErrorKind::ConnectionReset));
@@ -159,7 +160,12 @@ fn connect([from, to]: [&str; 2], address: &str) -> [TcpStream; 2] {
 
 #[track_caller]
 fn expect_reset(mut stream: TcpStream) {
-    assert_eq!(stream.read(&mut [0; 8]).map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset));
+    let mut read = Vec::new();
+    assert_eq!(
+        stream.read_to_end(&mut read).map_err(|it| it.kind()),
+        Err(ErrorKind::ConnectionReset)
+    );
+    assert!(read.iter().all(|&it| it == PROBE), "{read:?}");
 }
 
 #[test]
@@ -718,7 +724,8 @@ fn sockets_that_close_before_their_datagrams_are_read_go_on_at_a_fixed_port() {
 #[test]
 fn no_client_gets_a_cookie_for_tcp_fast_open() {
     let Some(()) = may_make_devices() else { return };
-    let _port = Port::start("");
+    // No stall may cost the one answer that gets through.
+    let _port = Port::start("class = [{ name = 'all', deadline = '30s' }]");
     on("crane", "sysctl -qw net.ipv4.tcp_fastopen=1027");
     // Only the first answer is so long, so the connection must open with that.
     on(
