@@ -15,3 +15,5 @@ A release that comes after its command has failed may be hours late. So it ends 
 **Cost.** One more verb in the notes.
 
 **Tests.** `a_release_that_is_too_old_leaves_the_desk_as_it_is`, and `a_release_that_has_failed_ends_no_assignment_that_has_followed_it_closely` for the last rule. The model's judge now demands that a desk keeps its crane after `too_old`.
+
+[Compare-and-set](../../decisions/compare-and-set.md) has since replaced this fix, and the test stays.

@@ -13,3 +13,5 @@ Found by the outside test of desks (a model), on real processes.
 **Cost.** One field in the notes.
 
 **Tests.** `a_client_that_may_change_only_watchers_ends_no_drive`, and on real processes `a_client_that_may_change_only_watchers_ends_no_drive_at_a_host_that_lists_the_desk_as_one`.
+
+[Compare-and-set](../../decisions/compare-and-set.md) has since replaced this fix, and the test stays.

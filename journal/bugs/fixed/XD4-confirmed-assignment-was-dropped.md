@@ -8,10 +8,11 @@ Found by the outside test of desks (a model), on real processes.
 
 **Cause.** The host counts an assignment as confirmed one trip before the desk. The script held once a desk kept an unconfirmed grant through a cut. But the host still answered 200 if the desk's session ended in that trip, or the desk said that it had dropped the grant.
 
-**Fix.** Both now answer `unconfirmed`, and end the grant.
+**What failed.** Those two cases first got the answer `unconfirmed`. But a desk that stayed cut off for 2 s still got 200, and had nothing if its crane moved meanwhile.
 
-**Cost.** None.
+**Fix.** An assignment is done only on the desk's word that it has taken the grant which [the crane has committed](../../decisions/compare-and-set.md). Through a host the desk keeps that grant from the start.
+If the desk was told and its word never comes, the answer is `unavailable`: it may hold. `unconfirmed` still means that it gives no control.
 
-**What remains.** If the desk is still cut off after 2 s, the host answers 200, and the desk begins when it hears that host. If the crane has moved by then, it is free and the desk has nothing. The other answer would let a failed assignment act, since the host cannot know whether its last note has arrived. Only a commit at the crane ends that.
+**Cost.** One more answer to handle, which a client must treat as no answer.
 
-**Tests.** `an_assignment_that_the_desk_has_dropped_is_not_confirmed`, and for the cut `an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_for_a_moment`.
+**Tests.** `an_assignment_that_the_desk_has_dropped_is_not_confirmed`, `a_direct_drive_is_not_done_before_its_desk_has_said_that_it_may_keep_it`, and for the cut `an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_for_a_moment`.

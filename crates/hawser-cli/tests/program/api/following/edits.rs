@@ -23,3 +23,32 @@ fn a_crane_that_a_restart_has_left_out_has_no_desks_when_it_is_put_back() {
         site.expect(Some(2), &[2]);
     }
 }
+
+/// Only the host knows of the edit, and the desks hear no run of it that lacks the crane.
+#[test]
+fn a_crane_that_one_restart_has_left_out_and_the_next_has_put_back_has_no_desks() {
+    for mut site in Site::each() {
+        site.hosts[SOUTH].signal(Signal::KILL);
+        let file = site.fixture.read(HOSTS[NORTH]);
+        let others = file.split("[[peer]]").filter(|it| !it.contains("name = \"crane-0007\""));
+        site.desks.iter().for_each(|it| _ = crate::api::pause(it));
+        for text in [Vec::from_iter(others).join("[[peer]]"), file.clone()] {
+            site.hosts[NORTH].stop(Signal::TERM);
+            site.fixture.write(HOSTS[NORTH], &text);
+            site.restart(NORTH);
+            // It takes commands only once it has read all its file.
+            site.hosts[NORTH].reload().unwrap();
+        }
+        site.desks.iter().for_each(|it| it.signal(Signal::CONT));
+        for desk in [&site.desks[0], &site.desks[2]] {
+            desk.wait_for(|it| {
+                matches!(it, Event::Desk { crane: None, cause: Cause::CraneGone, .. })
+            });
+        }
+        site.confirm(NORTH, "take crane-0007");
+        site.confirm(NORTH, "desk control desk-0002 crane-0007 --if-free");
+        site.hosts[NORTH].stop(Signal::TERM);
+        site.restart(NORTH);
+        site.expect(Some(2), &[2]);
+    }
+}
