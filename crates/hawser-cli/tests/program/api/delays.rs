@@ -231,9 +231,9 @@ fn an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane() 
 fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
     let Some(terminal) = Terminal::start() else { return };
     let port = &terminal.port;
-    // Returns false if a stall has made the release too old.
+    // Returns false if the release is refused after a standstill, which can leave the order in doubt.
     let play = |order: [usize; 2]| {
-        let began = Instant::now();
+        let standstills = hawser_testkit::Standstills::from_now();
         let [first, second] = [(); 2].map(|()| {
             thread::sleep(Duration::from_millis(200));
             port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"].take()
@@ -248,7 +248,9 @@ fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
         let answers = order.map(|it| &commands[it]).map(|(method, body)| {
             (*method, port.outcome("tos", HOST, &format!("{method} {DESK}"), &body.to_string()))
         });
-        if answers.contains(&("DELETE", "too_old".into())) && began.elapsed() > TOO_LONG {
+        if answers.contains(&("DELETE", "too_old".into()))
+            && !standstills.total(Duration::ZERO).is_zero()
+        {
             confirm(&terminal, "desk release desk-0001");
             return false;
         }
