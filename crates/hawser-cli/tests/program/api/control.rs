@@ -102,7 +102,9 @@ fn of_two_takes_if_free_just_one_succeeds_and_nobody_is_displaced() {
             ["not_free", "ok"] if round % 4 != 1 => (SOUTH, "south"),
             other => panic!("round {round}: {other:?}"),
         };
-        assert_eq!(port.outcome("tos", winner, &format!("POST {CRANE}/release"), ""), "ok");
+        // With no date, it would be refused for 5 s after a stall.
+        let date = port.dated(winner, "");
+        assert_eq!(port.outcome("tos", winner, &format!("POST {CRANE}/release"), &date), "ok");
         assert_eq!([next_named(&crane), next_named(&crane)], [Some(name.into()), None]);
     }
 }
