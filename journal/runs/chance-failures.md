@@ -1,38 +1,59 @@
 # Tests that fail by chance
 
-*With stops*, a test's processes stand still for 20 to 300 ms about once a second. All runs shared 32 cores with builds and other tests.
+*With stops*, a test's processes stand still for 20 to 300 ms about once a second. A stop of the test's own process can interrupt its reads, which a machine's stall does not, so some runs stopped *only services*.
+All runs had seven of 32 busy cores. No full CI has run on an idle machine since these changes.
 
-## What changed
+## What CI does about it
 
-- **The open bugs' scripts** fail CI only if a rig is broken, or a bug that no timing decides has gone. CL4 has a case with two equal paths, which showed in 3 runs of 3.
-- **`scripts/test`** runs the tests in virtual time and the compilers first, and those in real time afterwards.
-- **The product:** [UP2](../bugs/fixed/UP2-stream-exceeds-its-budget.md), XT2, XT5 and FD10.
-- **The system case `restarts`** broke P24 in a full run, and once at a load of 340. In the example that was read, a crane had really restarted, and its epoch's end came later than the 500 ms that the judge allowed.
-  The proxies were 530 ms late, and alone the case holds. If the rig is starved, an epoch one of whose own two ends has restarted may now end at any later time. Any other end still breaks the rule.
-  A second reader (a model) calls that looser: the delay has no bound, and no planted lie tests it. The second of that run's two flags was not read.
-- **Tests:** XT9, the lab's stall, a first `link_down`, and two reads that took an interruption for a time-out.
-- **Four tests accept `deadline_missed` after a standstill of 80 ms or a stopped child,** since that is a true outage. After one they are looser than before: nothing bounds the misses by its length. [A second reader](../reviews/second-reading-of-the-worst-bugs-tests.md) found the first form of that too wide.
+- Tests in real time begin when the compilers and the tests in virtual time have ended. Each of those starts as soon as it is built.
+- Each system case gets the cores that it needs: 4 for eight cranes, which keep 3.2 busy, and 8 for a large one. All large cases used to pin their centres to the same core.
+  By the cases' lengths, they now take 272 s on 32 cores in place of 217.
+- A test may excuse only what a measured standstill can have cost. `hawser_testkit::Standstills` measures them.
+- The open bugs' scripts fail CI only if a rig is broken, or a bug that no timing decides has gone.
 
-## Runs with stops
+## Traced
+
+No fault of the product was behind these.
+
+| test | failures of runs | cause | what it does now |
+| --- | --- | --- | --- |
+| `what_waits_for_a_slow_pipeline…`, in CI | 7 of about 700 set-ups on starved cores, and none of 1,960 others | The first message missed its 500 ms, and `hawsersrc` posted that loss. The set-up waited only for the buffer. What held it up in CI is not known | The set-up begins anew after a loss that has taken a whole deadline. GStreamer lists its plugins once, and not for 30 tests at a time |
+| four `…costs_no_buffers` and their kin | 2 of 8, with stops | A stall of 500 ms rightly costs a buffer | One loss for each such standstill |
+| nine of `tunnel::control` | 2 of 12, with stops | The server's reset is one message with a deadline of 200 ms | Once the crane has counted a loss, the server writes to learn of the reset |
+| `no_client_gets_a_cookie…` | 1 of 5, with stops | Its firewall lets only the first answer through | That answer has 30 s |
+| three of `lab::verdict` | 4 of 12, with stops | Most misses were of true stalls | It leaves out what those can have struck |
+| `ends_whose_monotonic_clocks…` | 1 of 4, with stops | A true `overloaded` alarm | It needs one run with no alarm, and no other alarm in any |
+| `a_desk_that_comes_from_another_crane…` | 2 of 6, with stops | Pictures of a stall are named late | Only so many may be |
+| `a_release_beats_an_earlier_assignment…` | 4 of 12, with stops | After a stall the release is refused as `too_old` | It plays that round again, only after a standstill |
+| `of_two_takes_if_free…` | 1 of 4, with stops | A release with no date is refused after a stall, as the manual says | It dates the release |
+
+Two excuses had no bound, and now have one. P24's late end of an epoch is bounded by the rig's stalls, and `self-test` plants a lie for it. A `deadline_missed` is bounded by the standstills, plus 500 ms for each.
+
+## Runs
 
 | at | tests | runs of each | failed |
 | --- | --- | --- | --- |
-| 1f95b93d | 846 of `program`, without `accounts::` | 2 | 9 tests, 10 times. Each has been changed, or the product or its shared code, and has then passed five runs or more |
-| 1f95b93d | 484 of twelve other programs | 2 | none |
-| 1f95b93d | `no_view_is_kinder…` | 6 more | none, so its old failure is not traced |
-| with the fixes | 189 of desks, 25 at a time on four cores, at a load of about 300 | 5 | the five below |
-| with the fixes | those five, at a load of 70 | 12 | none |
+| bffc3c7e, with stops | the 49 newest of `program` | 17 | none |
+| the same, 14 at a time | 908 of `program` | 1 | 14, with no output kept. In 3 to 11 more runs, they failed only by interrupted reads, or as in these tables |
+| the same | 316 of nine other programs | 2 | none |
+| the same | 28 of `lab::` and `neighbours::` | 4 | five |
+| with the fixes, with stops | 33 of `pipelines` | 6 | none |
+| the same | the five that accept `deadline_missed` | 8 | none |
+| the same, only services | 56 of outcomes, counts and delays | 6 | two |
+| the same, with the new order of commands | 271 of the API, desks and hand-overs | 4 | two |
+| the same | each test of the table above, once changed | 5 or more | none |
+| no stops | 57 system cases, among them all that pin a centre | 1 | `desks-faults-direct` |
 
 ## Not ended
 
 | test | where it fails | what is known |
 | --- | --- | --- |
-| `of_two_takes_if_free…` | load 300, with stops | A release with no date is `too_old`, as the manual says for 5 s after a host has stood still |
-| two of `api::counts` | the same | `late` lines. Not traced |
-| `a_driver_keeps_its_epochs…` | the same | A third epoch. Not traced |
-| `the_commands_reach_another_host…` | the same | No host answered in time |
-| the system cases | every full run | They crowd each other: the traffic cases' proxies are up to 650 ms late, and a centre gets a tenth of a core |
-| `neighbours::`, `lab::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share on time. They are unchanged |
-| `interruptions::` | with stops | A child under `strace` can stay stopped |
+| `modbus_and_a_camera_work_on_both_routes…` | 3 of 18 with stops, and none of 13 at bffc3c7e | A flow that opens after a confirmed assignment is refused, or gets no answers. The product may be at fault |
+| `incidents::random` | beside other load | It had 92.9% right there, and 97.6% on idle cores, where it needs 95%. That run had one wrong cause, and four would fail it |
+| `a_spare_on_another_host…` | 1 of 4, at a load of 250 with stops | Only 7% were in time, so two streams never counted as resumed |
+| `neighbours::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share in time. They are unchanged |
+| `a_driver_keeps_its_epochs…`, `the_commands_reach_another_host…` | a load of 300, with stops, in earlier runs | They did not fail again, and are not traced |
+| `the_misses_of_a_stall_of_the_machine_are_struck` | 2 of 8, with stops | It sends such signals itself, and takes a stopped relay for the start of the traffic |
+| `interruptions::`, `a_command_finds_a_console_that…` | with stops | A child under `strace` can stay stopped |
 
 The system cases were not played with stops.
