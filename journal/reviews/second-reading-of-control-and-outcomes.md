@@ -56,3 +56,7 @@ None of these was seen to fail. The likeliest is first.
 | `…gets_a_keyframe_from_a_slow_crane` | Its pause of 1.2 s leaves 0.3 s for the commit, in each of about ten tries | none yet |
 | P24's planted lie | The crane returns a second late, so the lie falls in the blackout | leave it out then |
 | the tests that excuse `deadline_missed` | Many stalls of under 80 ms cost more than one long one excuses | count the short ones once a long one has come |
+
+## Since then
+
+CI searches `[2, 0, 1]` with one desk, the story of the released crane has its cut again, and the random stories have up to 600 steps. All three hold.

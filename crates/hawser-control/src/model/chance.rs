@@ -17,7 +17,7 @@ fn world_at((cranes, desks, is_driven, is_split): Start) -> World {
 fn random_story(world: &mut World, dice: &mut fastrand::Rng) -> Vec<Action> {
     let (calm, mildness, mut stalled, mut story) = (dice.u32(4..60), dice.u8(..3), 0, Vec::new());
     let (races, is_for_desks) = (dice.u32(..3), dice.bool());
-    for _ in 0..dice.u32(20..400) {
+    for _ in 0..dice.u32(20..600) {
         let mut actions = Vec::new();
         match dice.u32(..calm) {
             0 => world.commands(true, &mut actions),

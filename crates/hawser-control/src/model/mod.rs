@@ -174,6 +174,11 @@ fn a_drive_holds_through_any_two_commands() {
 }
 
 #[test]
+fn a_drive_holds_through_any_two_commands_and_a_stall() {
+    (0..2).for_each(|direct| check(World::new(1, (1, direct), true), [2, 0, 1]));
+}
+
+#[test]
 fn any_three_commands_at_once_hold() {
     [0, 3].into_iter().for_each(|direct| check_three(World::new(1, (2, direct), true), false));
 }

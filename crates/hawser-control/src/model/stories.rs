@@ -229,6 +229,7 @@ fn an_assignment_that_succeeds_holds_although_its_desk_has_not_heard_the_host_fo
 fn a_driver_hears_that_its_crane_is_released_although_their_hosts_session_ends_at_once() {
     for direct in ROUTES {
         let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.cut_from_crane(0);
         story.act(give(0, Command::Free { crane: 0, host: 0 }));
         story.fail(Fault::TimePasses);
         assert_eq!(story.0.desks[0].assignment().map(|it| it.mode), Some(Watch));
