@@ -48,7 +48,7 @@ Two excuses had no bound, and now have one. P24's late end of an epoch is bounde
 
 | test | where it fails | what is known |
 | --- | --- | --- |
-| `modbus_and_a_camera_work_on_both_routes…` | 3 of 18 with stops, and none of 13 at bffc3c7e | A flow that opens after a confirmed assignment is refused, or gets no answers. The product may be at fault |
+| `modbus_and_a_camera_work_on_both_routes…` | 8 of 30 with stops, and 2 of 28 at bffc3c7e | `desk_tunnel.back` has numbered losses after stops of 300 ms, although its deadline is 5 s. The Modbus client never repeats a request. Why they are lost is not traced, and the product may be at fault. Once a new connection was refused |
 | `incidents::random` | beside other load | It had 92.9% right there, and 97.6% on idle cores, where it needs 95%. That run had one wrong cause, and four would fail it |
 | `a_spare_on_another_host…` | 1 of 4, at a load of 250 with stops | Only 7% were in time, so two streams never counted as resumed |
 | `neighbours::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share in time. They are unchanged |
