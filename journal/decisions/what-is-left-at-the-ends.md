@@ -1,7 +1,7 @@
 # What is left at the ends
 
 **The problem.** In `250-cranes-both-ways` a centre took 0.69 of 0.3.0's time, and the cranes 0.93. The aims are 0.50 for the centre and 0.66 for all roles. **Both are missed.**
-We tried twenty changes, and kept one, which gains a centre 1.3%. [One machine](../runs/one-machine-after-the-fixes.md) has the runs at full size, and [the relays](a-relays-crossings.md) their own trials.
+We tried twenty changes, and kept one, which gains a centre 1.3% at most. [One machine](../runs/one-machine-after-the-fixes.md) has the runs at full size, and [the relays](a-relays-crossings.md) their own trials.
 
 ## How each was measured
 
@@ -11,7 +11,7 @@ Two runs of 100 s with 200 cranes and the fibre cut, on a quiet EPYC of 32 cores
 
 | % of the time | the centre | the cranes | |
 | --- | --- | --- | --- |
-| **a dense row waits for the poll** | **-1.3** | -0.1 | kept |
+| **a dense row waits for the poll** | **-1.3** | -0.1 | kept, in a narrower form |
 | a turn may last an eighth longer than its commands allow | -2.5 | -0.2 | no: commands then wait longer |
 | a repaired message does not shorten the turns (110fe077) | -0.1 | -0.1 | no |
 | a turn may read for 2 ms | -0.2 | -0.2 | no |
@@ -23,6 +23,9 @@ Two runs of 100 s with 200 cranes and the fibre cut, on a quiet EPYC of 32 cores
 | none for control packets; reports; visits; the clock's samples; timers | +0.1; -0.1; 0.0; -0.1; +0.2 | within 0.1 | see below |
 | none for deliveries | +1.2 | +0.2 | no |
 | a ring's writer fetches nothing ahead | +0.4 | -0.1 | no |
+
+**The dense row's first form cost misses.** While such a row waited, all others did too. `a_nearly_full_receiver_misses_nothing_that_is_sent_after_a_stall` failed, and on 64 seeds it missed 0.142 ± 0.035%, for 0.059 ± 0.009.
+Now a row waits only if it is the one determined row, and its symbol is the newest. That misses 0.066 ± 0.011% on 128 seeds. **Its gain was not timed again,** and the tables of 327a1472 have the first form.
 
 These change the delay, so they were played by turns, with 250 cranes (4bb68989):
 

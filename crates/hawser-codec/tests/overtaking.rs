@@ -22,7 +22,7 @@ fn overtaken(count: u64) -> (Encoder, Decoder) {
 #[test]
 fn only_a_row_of_many_terms_is_dense() {
     let states =
-        [3, 60].map(|count| overtaken(count).1).map(|it| (it.may_yield(), it.has_dense_yield()));
+        [3, 60].map(|count| overtaken(count).1).map(|it| (it.may_yield(), it.is_overtaken()));
     assert_eq!(states, [(true, false), (true, true)]);
 }
 
@@ -30,6 +30,13 @@ fn only_a_row_of_many_terms_is_dense() {
 fn the_source_leaves_nothing_to_solve() {
     let (encoder, mut decoder) = overtaken(60);
     assert!(decoder.add_source(59, encoder.symbol(59)));
-    assert_eq!((decoder.rows(), decoder.has_dense_yield()), (0, false));
+    assert_eq!((decoder.rows(), decoder.is_overtaken()), (0, false));
     decoder.solve(|number, _| panic!("{number} is solved")).unwrap();
+}
+
+#[test]
+fn a_row_behind_a_newer_symbol_has_overtaken_nothing() {
+    let (_, mut decoder) = overtaken(60);
+    assert!(decoder.add_source(60, &[0; LEN]));
+    assert_eq!((decoder.may_yield(), decoder.is_overtaken()), (true, false));
 }
