@@ -54,7 +54,7 @@ The strict judge found each of these in the new rules, at rates from 1 in 4,000 
 | the word of a desk's last crane can stand in for the desk's | a former crane could still deliver its commands, so the desk now tells for how long |
 | a console knows of all that could make its release old | the crane had been taken and had come back by a takeover |
 
-An outside test then found what the judge cannot see, since it allows every refusal and has no steady delays. They are KD1 to KD9 in [the bugs](../bugs/fixed).
+An outside test then found what the judge cannot see, since it allows every refusal and has no steady delays. They are KD1 to KD10 in [the bugs](../bugs/fixed).
 
 | we had thought | but |
 | --- | --- |

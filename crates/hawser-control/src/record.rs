@@ -202,6 +202,8 @@ impl Record {
             self.driver = Some(driver);
         }
         if verb == Verb::End {
+            // It may be a release of which the desk has not heard.
+            self.commanded_by = now;
             self.desks.remove(&desk);
         }
     }

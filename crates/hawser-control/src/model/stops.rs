@@ -139,3 +139,19 @@ fn a_desk_that_has_left_a_dead_crane_for_another_of_its_host_can_be_released() {
         assert_eq!(story.0.heal(), None);
     }
 }
+
+/// The first host does not reach the desk, so only the crane can tell the second of the release.
+#[test]
+fn an_older_assignment_at_the_next_host_undoes_no_release_that_the_crane_has_confirmed() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.cut_from_desk(0);
+        story.fail(Fault::LinkDown { host: 0, desk: 0, at_host: true });
+        story.0.pass(TimeDelta::from_millis(1_000));
+        story.act(give(0, for_desk(0, None)));
+        story.fail(TAKEOVER);
+        story.0.give_dated(1, Command::control(0, 0), 500);
+        story.deliver();
+        assert_eq!(story.0.outcome_of(Command::control(0, 0)), Outcome::Refused, "{direct}");
+    }
+}
