@@ -27,7 +27,7 @@ No fault of the product was behind these.
 | `a_release_beats_an_earlier_assignment…` | 4 of 12, with stops | After a stall the release is refused as `too_old` | It plays that round again, only after a standstill |
 | `of_two_takes_if_free…` | 1 of 4, with stops | A release with no date is refused after a stall, as the manual says | It dates the release |
 
-Two excuses had no bound, and now have one. P24's late end of an epoch is bounded by the rig's stalls, and `self-test` plants a lie for it. A `deadline_missed` is bounded by the standstills, plus 500 ms for each.
+Two excuses had no bound, and now have one. P24's late end of an epoch is bounded by the rig's stalls and its ends' waits for a core, and `self-test` plants lies for it. A `deadline_missed` is bounded by the standstills, plus 500 ms for each.
 
 ## Runs
 
@@ -48,7 +48,7 @@ Two excuses had no bound, and now have one. P24's late end of an epoch is bounde
 
 | test | where it fails | what is known |
 | --- | --- | --- |
-| `modbus_and_a_camera_work_on_both_routes…` | 8 of 30 with stops, and 2 of 28 at bffc3c7e | `desk_tunnel.back` has numbered losses after stops of 300 ms, although its deadline is 5 s. The Modbus client never repeats a request. Why they are lost is not traced, and the product may be at fault. Once a new connection was refused |
+| `modbus_and_a_camera_work_on_both_routes…` | 8 of 30 with stops, and 2 of 28 at bffc3c7e | The product is at fault: [CI6](../bugs/open/CI6-a-relays-stall-costs-a-long-deadline-messages.md) |
 | `incidents::random` | beside other load | It had 92.9% right there, and 97.6% on idle cores, where it needs 95%. That run had one wrong cause, and four would fail it |
 | `a_spare_on_another_host…` | 1 of 4, at a load of 250 with stops | Only 7% were in time, so two streams never counted as resumed |
 | `neighbours::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share in time. They are unchanged |

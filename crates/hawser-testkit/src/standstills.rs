@@ -15,8 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 pub struct Standstills(Arc<Mutex<Seen>>);
 
 struct Seen {
-    count: u32,
-    total: Duration,
+    lengths: Vec<Duration>,
     looked_at: Instant,
     is_standing: bool,
     /// For how long some thread has been waiting for a disk.
@@ -32,8 +31,7 @@ impl Standstills {
     pub fn from_now() -> Self {
         let children = fs::canonicalize("/proc/thread-self").unwrap().join("children");
         let seen = Arc::new(Mutex::new(Seen {
-            count: 0,
-            total: Duration::ZERO,
+            lengths: Vec::new(),
             looked_at: Instant::now(),
             is_standing: false,
             blocked: Duration::ZERO,
@@ -57,11 +55,15 @@ impl Standstills {
 
     /// Their time so far, with `recovery` added for each.
     pub fn total(&self, recovery: Duration) -> Duration {
+        self.lengths().iter().map(|it| *it + recovery).sum()
+    }
+
+    /// The time of each so far.
+    pub fn lengths(&self) -> Vec<Duration> {
         // One that has just ended must count.
         let asked_at = Instant::now();
         crate::eventually("it has looked", || self.0.lock().unwrap().looked_at > asked_at);
-        let seen = self.0.lock().unwrap();
-        seen.total + recovery * seen.count
+        self.0.lock().unwrap().lengths.clone()
     }
 }
 
@@ -87,11 +89,8 @@ impl Seen {
         self.blocked = if is_blocked { self.blocked + slept } else { Duration::ZERO };
         let is_standing = is_stopped || longest.max(self.blocked) >= LEAST;
         match (std::mem::replace(&mut self.is_standing, is_standing), is_standing) {
-            (false, true) => {
-                self.count += 1;
-                self.total += longest.max(self.blocked);
-            }
-            (true, true) => self.total += longest,
+            (false, true) => self.lengths.push(longest.max(self.blocked)),
+            (true, true) => *self.lengths.last_mut().unwrap() += longest,
             (_, false) => {}
         }
     }

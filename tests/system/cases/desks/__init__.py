@@ -13,12 +13,12 @@ from dataclasses import dataclass
 from functools import partial
 
 from cases.clocks import STAND_STILL, Clocks
-from cases.desks.judge import judge, lies
+from cases.desks.judge import DOUBT, judge, lies, needless_doubts
 from cases.desks.terminal import ALONE, BESIDE, HOSTS, STREAMS, Terminal
 from rig.files import shim
 from rig.processes import PATIENCE, Rig
 from rig.record import Record, now, of, sleep
-from rig.verdict import UNTESTED, Case, Finding, Outcome
+from rig.verdict import STARVED, UNTESTED, Case, Finding, Outcome
 
 CHANGE_WITHIN, HOP_WITHIN = 0.1, 0.002
 TIMED = ["change-in-time", "short-hop"]
@@ -83,10 +83,12 @@ def play(plan: Plan, seed: int) -> Outcome:
     if not findings and plan.has_wires:
         missed = [rule for rule, false in lies(record) if rule not in {it[0] for it in judge(false)}]
         findings += [(UNTESTED, now(), f"the judge has missed a breach of {rule}") for rule in missed]
+    findings += needless_doubts(record)
     summary = sum_up(record)
     if not plan.faults:
         summary += time_it(record, terminal, findings)
-    return Outcome(findings, summary, TIMED, record)
+    has_stalled = of(record, "lag")[-1]["seconds"] > STARVED
+    return Outcome(findings, summary, TIMED + [DOUBT] * has_stalled, record)
 
 
 def make_changes(terminal: Terminal, plan: Plan, seed: int, client: int) -> None:

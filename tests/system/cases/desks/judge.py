@@ -13,6 +13,8 @@ from rig.verdict import Finding
 MAY_HOLD = {None, "no_answer", "unavailable"}
 # After any other error, nothing has changed.
 MAY_HAVE_ACTED = {*MAY_HOLD, "unconfirmed", "overtaken"}
+# A fault, and the time in which its node is found again, are over so long after its start.
+DOUBT, AFTERMATH = "doubt-has-a-cause", 10
 UNORDERED = {index for index, (_, delivery) in enumerate(STREAMS.values()) if delivery == "unordered"}
 
 
@@ -40,6 +42,16 @@ def judge(record: Record) -> list[Finding]:
                 rule = "only-the-controller" if it["node"].startswith("crane") else "right-crane"
                 findings.append((rule, it["t"], str(it)))
     return findings
+
+
+def needless_doubts(record: Record) -> list[Finding]:
+    """`unavailable` lets an assignment hold for ever, so only a fault may lead to it."""
+    faults = of(record, "fault")
+    return [
+        (DOUBT, it["t"], str(it))
+        for it in of(record, "change", error="unavailable")
+        if not any(it["began"] - AFTERMATH <= fault["t"] <= it["t"] for fault in faults)
+    ]
 
 
 def names(report: Note, message: Note) -> bool:

@@ -167,9 +167,12 @@ class Terminal:
 
     def date(self, host: str) -> Table:
         """The `listed_at` of now. A paused host's is taken from its last list, so that the command waits there."""
-        listed_at = self.ask(host, "GET", "/v1/cranes?limit=0", patience=0.05).get("listed_at")
+        began, listed_at = now(), self.ask(host, "GET", "/v1/cranes?limit=0", patience=0.05).get("listed_at")
         if listed_at is not None:
-            self.leads[host] = listed_at - int(now() * 1e9)
+            # A list that was held up says little, so the former lead stays unless this list rules it out.
+            least, most = (listed_at - int(it * 1e9) for it in (now(), began))
+            former = self.leads.get(host, least)
+            self.leads[host] = former if least <= former <= most else least
         return dict(listed_at=listed_at or self.leads.get(host, 0) + int(now() * 1e9))
 
     def ask(

@@ -156,7 +156,9 @@ fn raise(record: &mut Record, alarm: &str, ago: &[u64]) {
     for life in &record.lives {
         nodes.extend((!nodes.contains(&life.node)).then_some(life.node));
     }
-    let stops = |node| ago.iter().map(move |ms| Holdup { node, thread: 0, began: time - ms * MS });
+    let stops = |node| {
+        ago.iter().map(move |ms| Holdup { node, thread: 0, began: time - ms * MS, lost: 30 * MS })
+    };
     record.holdups = nodes.into_iter().flat_map(stops).collect();
 }
 
@@ -303,18 +305,35 @@ pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
         "a changed byte at that time, which still counts",
     );
 
-    // The centre ends crane 1's first epoch so long after its restart, on a starved rig that then stalls for so long.
-    let late_ends = |after: u64, stall: u64| {
+    // The centre ends crane 1's first epoch so long after its restart, on a starved rig. That, or a node, then stalls for so long.
+    let late_ends = |after: u64, stall: u64, node: Option<Node>| {
         let mut starved = calm.clone();
-        let back = record.lives.iter().filter(|it| it.node == Node::Crane(1)).nth(1);
-        let back = back.expect("it has restarted").started;
+        // The restart is put where it was planned, since a late one would run into the blackout.
+        let (killed, back) = (record.start + 3000 * MS, record.start + 3200 * MS);
+        let mut lives = starved.lives.iter_mut().filter(|it| it.node == Node::Crane(1));
+        lives.next().and_then(|it| it.signalled.as_mut()).expect("it was killed").0 = killed;
+        lives.next().expect("it has restarted").started = back;
         starved.wire.timing.over_1ms = 1;
-        starved.wire.timing.stalls.push((back, back + stall));
+        starved.wire.timing.stalls.extend(node.is_none().then_some((back, back + stall)));
+        let holdup = |node| Holdup { node, thread: 0, began: back + stall, lost: stall };
+        starved.holdups = Vec::from_iter(node.map(holdup));
         frame(&mut starved, CAMERA, EPOCH_ENDED, 3000).at = back + after;
         count(&starved, 24, Verdict::Broken)
     };
-    let (in_time, late) = (late_ends(0, 0), RESUME + 300 * MS);
-    say(late_ends(late, 100 * MS) > in_time, 24, "an end that is later than a stall explains");
-    say(late_ends(late, 300 * MS) == in_time, 24, "an end that a stall explains, which holds");
+    for (stall, node, is_late, about) in [
+        (100, None, true, "an end that is later than a stall explains"),
+        (300, None, false, "an end that a stall explains, which holds"),
+        (
+            200,
+            Some(Node::Crane(1)),
+            true,
+            "an end that is later than its crane's wait for a core explains",
+        ),
+        (400, Some(Node::Crane(1)), false, "an end that its crane's wait explains, which holds"),
+        (400, Some(Node::Crane(2)), true, "a late end while another crane waits for a core"),
+    ] {
+        let count = |after| late_ends(after, stall * MS, node);
+        say((count(RESUME + 300 * MS) > count(0)) == is_late, 24, about);
+    }
     all
 }

@@ -8,6 +8,7 @@ use std::sync::mpsc::Receiver;
 
 use crate::limits::HOLDUP;
 use crate::plan::Node;
+use crate::record::Span;
 use crate::sys::{self, MS, now};
 
 /// The unit of `/proc/stat`.
@@ -20,6 +21,15 @@ pub struct Holdup {
     /// Counts the threads of all processes, in the order in which they were first seen.
     pub thread: usize,
     pub began: u64,
+    pub lost: u64,
+}
+
+impl Holdup {
+    /// It has ended in its sample.
+    pub fn span(&self) -> Span {
+        let ended = self.began + 2 * HOLDUP;
+        (ended.saturating_sub(self.lost), ended)
+    }
 }
 
 /// Watches each process that has `started`. The kernel adds a wait when it ends, so one stop of one thread is in one
@@ -41,7 +51,12 @@ pub fn watch(started: Receiver<(Node, u32)>, over: &AtomicBool) -> Vec<Holdup> {
                 let (thread, waited_before) = waits.entry(path.clone()).or_insert((next, 0));
                 let lost = waited.saturating_sub(*waited_before) + after.saturating_sub(before);
                 *waited_before = waited;
-                holdups.extend((lost > HOLDUP).then_some(Holdup { node, thread: *thread, began }));
+                holdups.extend((lost > HOLDUP).then_some(Holdup {
+                    node,
+                    thread: *thread,
+                    began,
+                    lost,
+                }));
             }
             !paths.is_empty()
         });

@@ -346,8 +346,9 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
             scope.spawn(move || canary(core, real_time, shared))
         };
         let canaries: Vec<_> = theirs.iter().filter(|_| sys::owns_the_cores()).map(watch).collect();
+        let is_watched = case.phased || !(case.large || case.faults.is_empty());
         let holdups =
-            case.phased.then(|| scope.spawn(|| holdups::watch(new_processes, &shared.over)));
+            is_watched.then(|| scope.spawn(|| holdups::watch(new_processes, &shared.over)));
         scope.spawn(|| clients::receive(&mut receivers, case, shared));
         site.nodes().into_iter().for_each(|node| site.start(node));
         await_epochs(&mut site);

@@ -6,16 +6,15 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use hawser_testkit::eventually;
+use hawser_testkit::{Standstills, eventually};
 use rustix::process::Signal;
 
 use super::desks::{HOST, Terminal, write_files};
-use super::{as_client, pause, socket_name};
+use super::{SOON_ENOUGH, as_client, pause, socket_name};
 use crate::fixture::{Program, Service, output};
 
 const DESK: &str = "/v1/desks/desk-0001";
 const TOO_LONG: Duration = Duration::from_millis(2_100);
-const SOON_ENOUGH: Duration = Duration::from_millis(1_900);
 
 /// A way to the host's API on which connections wait until it is opened.
 struct Detour(TcpListener);
@@ -233,7 +232,7 @@ fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
     let port = &terminal.port;
     // Returns false if the release is refused after a standstill, which can leave the order in doubt.
     let play = |order: [usize; 2]| {
-        let standstills = hawser_testkit::Standstills::from_now();
+        let standstills = Standstills::from_now();
         let [first, second] = [(); 2].map(|()| {
             thread::sleep(Duration::from_millis(200));
             port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"].take()
@@ -332,18 +331,32 @@ fn a_take_or_a_cranes_release_that_is_delayed_ends_no_later_drive() {
     eventually("it has started", || {
         terminal.port.0.command(&list).output().unwrap().status.success()
     });
-    for (service, action) in [(&south, "take"), (&terminal.host, "release")] {
+    for (service, action, state, refusal) in
+        [(&south, "take", "taken", "overtaken"), (&terminal.host, "release", "own", "too_old")]
+    {
         let ask = |path: &str, more: &[&str]| {
             let mut curl = Command::new("curl");
             curl.args(["-s", "--noproxy", "*", "--abstract-unix-socket", &socket_name(service)]);
             let answer = output(curl.arg(format!("http://localhost{path}")).args(more));
             serde_json::from_str::<serde_json::Value>(&answer).unwrap()
         };
-        let body = serde_json::json!({ "listed_at": ask("/v1/cranes?limit=0", &[])["listed_at"] });
-        thread::sleep(Duration::from_millis(200));
-        terminal.assign(1, "control");
-        let answer = ask(&format!("{CRANE}/{action}"), &["-d", &body.to_string()]);
-        assert!(answer["error"].is_string(), "{action}: {answer}");
-        assert_eq!(terminal.modes(), "control - -", "{action}: {answer}");
+        eventually("it is refused while its date is good", || {
+            eventually("it hears the crane", || ask(CRANE, &[])["state"] == state);
+            let (standstills, listed) = (Standstills::from_now(), Instant::now());
+            let body =
+                serde_json::json!({ "listed_at": ask("/v1/cranes?limit=0", &[])["listed_at"] });
+            thread::sleep(Duration::from_millis(200));
+            terminal.assign(1, "control");
+            let answer = ask(&format!("{CRANE}/{action}"), &["-d", &body.to_string()]);
+            let is_good = listed.elapsed() < SOON_ENOUGH;
+            assert_eq!(terminal.modes(), "control - -", "{action}: {answer}");
+            if is_good && answer["error"] == refusal {
+                return true;
+            }
+            let is_excused = !is_good || !standstills.lengths().is_empty();
+            assert!(is_excused && answer["error"].is_string(), "{action}: {answer}");
+            confirm(&terminal, "desk release desk-0001");
+            false
+        });
     }
 }

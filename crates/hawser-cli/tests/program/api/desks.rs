@@ -7,7 +7,7 @@ use std::{fs, thread};
 
 use hawser_daemon::log::{Action, Event};
 use hawser_daemon::switchboard::{Cause, Mode};
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{Standstills, TIMEOUT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -104,11 +104,14 @@ impl Terminal {
 
     /// On a machine that stalls, the crane or the desk may be unheard for a moment.
     fn outcome(&self, client: &str, desk: u8, mode: &str, if_free: bool) -> String {
-        let mut outcome = String::new();
+        let (mut outcome, standstills) = (String::new(), Standstills::from_now());
         eventually("the crane and the desk are heard", || {
             outcome = self.put(client, desk, mode, if_free);
-            !["not_connected", "not_in_control", "unconfirmed", "unavailable", "too_old"]
-                .contains(&&*outcome)
+            match &*outcome {
+                "not_connected" | "not_in_control" | "unconfirmed" | "too_old" => false,
+                "unavailable" => standstills.lengths().is_empty(),
+                _ => true,
+            }
         });
         outcome
     }

@@ -19,8 +19,10 @@ mod rights;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use hawser_daemon::log::{Event, Line};
+use hawser_testkit::TIMEOUT;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -36,6 +38,8 @@ const NORTH: u16 = 9743;
 const SOUTH: u16 = 9744;
 const RELAY: u16 = 9745;
 const CRANE: &str = "/v1/cranes/crane-17";
+/// A command's date is good for a little longer.
+const SOON_ENOUGH: Duration = Duration::from_millis(1_900);
 
 /// The hand-over guide's files, whose consoles have this guide's `[api]`, and a relay's.
 struct Port(Fixture);
@@ -99,12 +103,20 @@ impl Port {
         }
     }
 
-    /// A take or an assignment is [dated](Self::dated) first.
+    /// A take or an assignment is [dated](Self::dated) first, and anew if that date has run out on its way.
     #[track_caller]
     fn ask(&self, client: &str, port: u16, request: &str, body: &str) -> (u16, Value) {
-        match request.ends_with("/take") || request.starts_with("PUT /v1/desks/") {
-            true => self.ask_as_is(client, port, request, &self.dated(port, body)),
-            false => self.ask_as_is(client, port, request, body),
+        if !request.ends_with("/take") && !request.starts_with("PUT /v1/desks/") {
+            return self.ask_as_is(client, port, request, body);
+        }
+        let began = Instant::now();
+        loop {
+            let (listed, dated) = (Instant::now(), self.dated(port, body));
+            let answer = self.ask_as_is(client, port, request, &dated);
+            let has_run_out = answer.1["error"] == "too_old" && listed.elapsed() > SOON_ENOUGH;
+            if !has_run_out || dated == body || began.elapsed() > TIMEOUT {
+                return answer;
+            }
         }
     }
 

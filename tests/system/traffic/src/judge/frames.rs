@@ -416,9 +416,12 @@ impl<'a> Judge<'a> {
         if let Some(end) =
             epoch.end.filter(|end| !self.case.phased && end.at < self.record.shutdown)
         {
-            // The survivor learns of a restart from the next handshake, which the rig's stalls hold up.
+            // The survivor learns of a restart from the next handshake, which the stalls of the rig and of both ends hold up.
             let is_held_up = |&(from, until): &Span| {
-                let stalls = self.stalls.iter().map(|it| (it.0, it.1 + AFTER_STALL)).collect();
+                let ends = self.case.ends(sink.crane);
+                let of_ends = self.record.holdups.iter().filter(|it| ends.contains(&it.node));
+                let of_rig = self.stalls.iter().map(|it| (it.0, it.1 + AFTER_STALL));
+                let stalls = of_rig.chain(of_ends.map(|it| it.span())).collect();
                 let stalled = outages::overlap(&outages::merge(stalls), (from, end.at));
                 self.outages[sink.crane].has_restart((epoch.began.max(from), end.at.min(until)))
                     && end.at < until + stalled
