@@ -64,8 +64,7 @@ pub struct SendStats {
     pub received: u64,
     /// Messages that are only known to have gone into the peer's gateway socket or tunnel in time.
     pub passed_on: u64,
-    /// Confirmed messages that the peer may yet name as late. They are in no other count until then, or until their
-    /// stream is idle or its epoch ends.
+    /// Confirmed messages that the peer may yet name as late. They are in no other count until then.
     pub unchecked: u64,
     /// Messages that the peer has confirmed as lost, the shed ones included.
     pub lost: u64,
@@ -73,6 +72,8 @@ pub struct SendStats {
     pub unconfirmed: u64,
     /// Those of them whose epoch a change of desk or crane has ended.
     pub abandoned: u64,
+    /// Those of the unconfirmed ones that had arrived, and were `unchecked` when their epoch ended or their stream fell idle.
+    pub never_checked: u64,
     /// Those of the shed messages that a switchboard never got, and only numbered.
     pub lost_upstream: u64,
     /// Messages that a cut would have lost, because they were beyond the largest burst.

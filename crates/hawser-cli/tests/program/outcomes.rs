@@ -1,7 +1,7 @@
 //! Each message has one true outcome at its last reader, whoever crashes, boots or hands over.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 use std::{env, fs, thread};
@@ -212,4 +212,50 @@ fn a_console_that_gets_its_crane_back_from_a_spare_gets_the_numbers_of_its_last_
     eventually("the console has them", || events(&fixture, "north").iter().any(is_last));
     let is_told = |it: &Event| matches!(it, Event::LostAfterEnd(it) | Event::Unreported(it) if it.epoch == last.unwrap().0);
     assert!(!events(&fixture, "spare").iter().any(is_told));
+}
+
+#[test]
+fn the_last_sends_of_a_linked_program_that_crashes_get_numbers_after_its_next_start() {
+    if let Some(file) = env::var_os(LINKS) {
+        let endpoint = Endpoint::open(file).unwrap();
+        let sender = endpoint.peers()[0].sender("stop").unwrap();
+        sender.wait_for_epoch(TIMEOUT).unwrap();
+        std::io::stdin().lines().next().into_iter().for_each(|_| {
+            let last = (0..50).flat_map(|_| sender.send(b"stop")).last();
+            last.into_iter().for_each(|it| eprintln!("sent {} {}", it.epoch, it.seq));
+            rustix::process::kill_process(rustix::process::getpid(), Signal::KILL).unwrap();
+        });
+        return;
+    }
+    let (fixture, reader) = files(None);
+    fixture.edit("console.toml", "ring = true", "");
+    let (_reader, _crane) =
+        (UdpSocket::bind(reader).unwrap(), fixture.start_logging("endpoint crane.toml", "log"));
+    let start = || {
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--nocapture", "--exact", thread::current().name().unwrap()]);
+        command
+            .env(LINKS, fixture.path("console.toml"))
+            .env("RUNTIME_DIRECTORY", fixture.runtime_directory());
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        Program(command.spawn().unwrap())
+    };
+    let mut program = start();
+    for _ in 0..3 {
+        writeln!(program.0.stdin.as_ref().unwrap()).unwrap();
+        let lines = BufReader::new(program.0.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let sent = lines.filter_map(|it| Some(it.strip_prefix("sent ")?.to_owned())).last();
+        drop(program);
+        program = start();
+        let last = |event| match event {
+            Event::EpochEnded { epoch, next, .. } => Some((epoch, next)),
+            Event::LostAfterEnd(it) => Some((it.epoch, it.first + it.count)),
+            _ => None,
+        };
+        let is_sent =
+            |(epoch, next): (Epoch, u64)| Some(format!("{epoch} {}", next.wrapping_sub(1))) == sent;
+        eventually("the crane has the last number", || {
+            sent.is_none() || events(&fixture, "log").into_iter().filter_map(last).any(is_sent)
+        });
+    }
 }

@@ -633,11 +633,42 @@ fn a_stream_whose_last_confirmation_is_late_waits_for_the_check_and_leaves_no_me
         ends.ends[1].set_undelivered(Undelivered { held_from, ..Undelivered::none(epoch) });
         ends.run(steps, false);
         let stats = &ends.ends[0].stats().senders[0];
-        [stats.received, stats.unchecked]
+        [stats.received, stats.unchecked, stats.unconfirmed]
     };
     ends.ends[1].set_checked(epoch, Seq(60));
     ends.run(100, true);
-    assert_eq!(counts(&mut ends, 3_000, Some(Seq(60))), [60, 0]);
-    assert_eq!(counts(&mut ends, 600, None), [60, 40]);
-    assert_eq!(counts(&mut ends, 1_000, None), [100, 0]);
+    assert_eq!(counts(&mut ends, 3_000, Some(Seq(60))), [60, 0, 0]);
+    assert_eq!(counts(&mut ends, 600, None), [60, 40, 0]);
+    assert_eq!(counts(&mut ends, 1_000, None), [60, 0, 40]);
+}
+
+/// A hundred have been confirmed, and sixty of them checked.
+fn partly_checked() -> (Ends, Epoch) {
+    let mut ends = Ends::new(1, 1);
+    let epoch = ends.ends[1].stats().receivers[0].epoch.unwrap();
+    ends.ends[1].set_checked(epoch, Seq(60));
+    ends.run(100, true);
+    ends.run(400, false);
+    (ends, epoch)
+}
+
+#[test]
+fn what_is_unchecked_at_a_cut_gets_its_outcome_afterwards() {
+    let (mut ends, epoch) = partly_checked();
+    ends.delay = |_, _| None;
+    ends.run(2_500, false);
+    ends.ends[1].set_checked(epoch, Seq(100));
+    ends.delay = |_, _| Some(TimeDelta::ZERO);
+    ends.run(5_000, false);
+    assert_eq!(ends.ends[0].stats().senders[0].received, 100);
+}
+
+#[test]
+fn what_is_unchecked_when_the_receiver_closes_is_not_counted_as_received() {
+    let (mut ends, _) = partly_checked();
+    let stream = ends.ends[1].stats().receivers[0].stream;
+    ends.ends[1].close_stream(ends.now, stream);
+    ends.run(500, false);
+    let stats = &ends.ends[0].stats().senders[0];
+    assert_eq!([stats.received, stats.unconfirmed], [60, 40]);
 }

@@ -28,6 +28,14 @@ const HAS_PLACE: u32 = 64;
 /// What it lacked has been reported with an earlier epoch.
 const IS_COMPLETE: u32 = 128;
 
+/// Who has had a sender's epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Address {
+    pub session: u64,
+    pub console: Console,
+    pub generation: u32,
+}
+
 /// Those that a notebook has, oldest first. They go back into it when this is dropped.
 pub(super) struct Ends<'a> {
     notebook: &'a Notebook,
@@ -85,17 +93,15 @@ impl<'a> Ends<'a> {
         last.map(|it| (it.epoch(), it.numbers().end))
     }
 
-    /// At a sender: those that this peer is owed, newest first.
-    pub fn owed_to(&self, peer: Console) -> impl Iterator<Item = EarlierEnd> {
+    /// At a sender: those that the peer at this address may be owed, newest first. Another generation of its console may be
+    /// another host, which must have no doubt about an epoch that it does not know.
+    pub fn owed_to(&self, to: Address) -> impl Iterator<Item = EarlierEnd> {
         self.iter().rev().filter_map(move |note| {
-            let (session, _) = address(note).filter(|it| it.1 == peer)?;
-            let Range { start: confirmed, end: next } = note.numbers();
-            (confirmed < next).then(|| EarlierEnd {
-                epoch: note.epoch().0,
-                session,
-                confirmed,
-                next,
-            })
+            let own = address(note)
+                .filter(|it| it.console == to.console && !note.numbers().is_empty())?;
+            let Range { start, end: next } = note.numbers();
+            let confirmed = if own.generation == to.generation { start } else { next };
+            Some(EarlierEnd { epoch: note.epoch().0, session: own.session, confirmed, next })
         })
     }
 
@@ -145,14 +151,14 @@ pub(super) fn mark(note: &Note, marks: u32) {
     note.set_reader(note.reader() | marks);
 }
 
-/// At a sender: the session of its epoch, and the peer that had it.
-pub(super) fn address(note: &Note) -> Option<(u64, Console)> {
+pub(super) fn address(note: &Note) -> Option<Address> {
     let [_, session, peer] = note.extras().map(|it| it.load(Relaxed));
-    Some((session, Console::new(peer as u8).filter(|_| has(note, HAS_PEER))?))
+    let console = Console::new(peer as u8).filter(|_| has(note, HAS_PEER))?;
+    Some(Address { session, console, generation: (peer >> 8) as u32 })
 }
 
-pub(super) fn set_address(note: &Note, (session, peer): (u64, Console)) {
-    set_extras(note, [session, peer.number().into()], HAS_PEER);
+pub(super) fn set_address(note: &Note, Address { session, console, generation }: Address) {
+    set_extras(note, [session, u64::from(generation) << 8 | u64::from(console.number())], HAS_PEER);
 }
 
 pub(super) fn set_place(note: &Note, first: Count) {

@@ -89,15 +89,24 @@ impl NoteFile {
         Some(self)
     }
 
-    /// Moves into memory what an earlier run has left on the disk. If that does not fit, it stays there.
+    /// Moves into memory what an earlier run has left on the disk. If that does not fit, it stays there. There is no file
+    /// if that run goes on.
     fn take_over(mut self, path: &Path) -> Option<Self> {
-        let Ok(mut old) = File::open(path) else { return Some(self) };
-        if io::copy(&mut old, &mut self.file).is_err() {
-            self.remove();
-            return Self::at(Place::Disk(path.into())).ok();
+        if !path.is_file() {
+            return Some(self);
         }
-        fs::remove_file(path).ok();
-        Some(self)
+        let mut old = match Self::at(Place::Disk(path.into())) {
+            Ok(old) => old,
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Some(self),
+            Err(_) => {
+                self.remove();
+                return None;
+            }
+        };
+        let is_copied = io::copy(&mut old.file, &mut self.file).is_ok();
+        let [kept, other] = if is_copied { [self, old] } else { [old, self] };
+        other.remove();
+        Some(kept)
     }
 }
 
@@ -127,5 +136,21 @@ mod tests {
         let _mapping = first.map(0).unwrap();
         [first.file, first.lock] = [(); 2].map(|()| File::open("/dev/null").unwrap());
         NoteFile::open(&name, None).unwrap().remove();
+    }
+
+    #[test]
+    fn notes_on_the_disk_move_into_memory_only_once_their_run_has_ended() {
+        let name = format!("hawser-notes-of-another-test-{}", std::process::id());
+        let directory = std::env::temp_dir().join(&name);
+        fs::create_dir_all(&directory).unwrap();
+        let path = directory.join(format!("{name}-{:032x}", boot_id().unwrap()));
+        let running = NoteFile::at(Place::Disk(path.clone())).unwrap();
+        assert!(NoteFile::open(&name, Some(&directory)).is_none(), "it runs");
+        running.map(0).unwrap().word(8).store(7, std::sync::atomic::Ordering::Relaxed);
+        drop(running);
+        let next = NoteFile::open(&name, Some(&directory)).unwrap();
+        assert_eq!(next.map(0).unwrap().word(8).load(std::sync::atomic::Ordering::Relaxed), 7);
+        next.remove();
+        fs::remove_dir(directory).expect("it is empty");
     }
 }

@@ -12,6 +12,7 @@ use slab::Slab;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::checked_to::CheckedTo;
 use super::clock::now;
+use super::ends::Address;
 use super::hidden::Hidden;
 use super::link_word::LinkWord;
 use super::removal::CloseGuard;
@@ -457,9 +458,10 @@ impl<'a> Dispatcher<'a> {
             && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
             && stream.direction == Direction::Send
             && !(stream.is_switched || self.spells.is_of_drive)
-            && let Some(address) = connection.session_of(id, epoch)
+            && let Some((session, console)) = connection.session_of(id, epoch)
         {
-            stream.tail.set_address(address);
+            let generation = connection.controllers_generation().unwrap_or(0);
+            stream.tail.set_address(Address { session, console, generation });
             stream.tell_owed_ends(connection);
         }
         if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =

@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hawser_proto::{PrivateKey, Role};
+use hawser_proto::{Console, PrivateKey, Role};
 
 use super::*;
 use crate::runtime::backlog::only;
@@ -172,7 +172,8 @@ impl Port {
         let epoch = Epoch(self.sessions);
         self.receivers[console].begin_session(epoch.0);
         begin(&self.sender, epoch);
-        self.sender.set_address((epoch.0, Console::new(console as u8).unwrap()));
+        let (session, console_id) = (epoch.0, Console::new(console as u8).unwrap());
+        self.sender.set_address(Address { session, console: console_id, generation: 0 });
         (self.epoch, self.numbers, self.told) =
             (Some((epoch, console)), Seq(0)..Seq(0), self.sender.owed());
         self.consoles.insert(epoch.0, (console, false));
@@ -321,4 +322,23 @@ fn ends_that_are_told_again_and_again_are_reported_once_however_many_epochs_it_r
         tail.report_unconfirmed(end, |_, _| reports += 1);
     }
     assert_eq!(reports, MOST_TOLD);
+}
+
+#[test]
+fn another_host_with_the_same_console_neither_doubts_nor_settles_an_end() {
+    let sender = after_a_boot(Direction::Send);
+    let hosts = [Direction::Receive; 2].map(after_a_boot);
+    let mut reports = Vec::new();
+    for (generation, host, numbers) in [(0, 0, 3..10), (1, 1, 5..5), (2, 0, 5..5)] {
+        let (epoch, numbers) =
+            (Epoch(u64::from(generation) + 1), Seq(numbers.start)..Seq(numbers.end));
+        [&sender, &hosts[host]].into_iter().for_each(|it| begin(it, epoch));
+        sender.set_address(Address { session: epoch.0, console: Console::FIRST, generation });
+        for told in sender.owed() {
+            hosts[host].report_unconfirmed(told, |fate, it| reports.push((host, fate, it)));
+        }
+        end(&hosts[host], epoch, numbers.start..numbers.start);
+        end(&sender, epoch, numbers);
+    }
+    assert_eq!(reports, [(0, Fate::Lost, Seq(3)..Seq(10))]);
 }
