@@ -66,3 +66,36 @@ fn no_other_socket_of_the_service_takes_a_gateways_source_port_even_after_a_boot
     });
     assert!(runs.iter().all(|it| *it == runs[0]), "{runs:?}");
 }
+
+/// The kernel's range has a hundred ports, so two gateways that are so far apart have the same first choice.
+#[test]
+fn a_gateway_that_is_added_takes_no_older_ones_source_port() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("echo 40000 40099 >/proc/sys/net/ipv4/ip_local_port_range");
+    let (fixture, camera) = (Fixture::in_memory(), UdpSocket::bind(local(4000)).unwrap());
+    let file = |role, streams: &[String]| peer(role, "peer", 1, local(7000), streams);
+    write_end(
+        &fixture,
+        "crane.toml",
+        Role::Responder,
+        &file(Role::Responder, &[sends("old", local(5000), LONG)]),
+    );
+    let [old, new] = [("old", 6100), ("new", 6000)]
+        .map(|it| sends(it.0, local(it.1), LONG).replace("peer.send", "peer.receive"));
+    let runs = [vec![old.clone()], vec![new.clone(), old.clone()], vec![old, new]];
+    let sources = Vec::from_iter(runs.iter().zip([false, false, true]).map(|(streams, boots)| {
+        boots.then(|| fixture.boot());
+        write_end(&fixture, "centre.toml", CONSOLE, &file(CONSOLE, streams));
+        let player = UdpSocket::bind(local(6100)).unwrap();
+        player.set_nonblocking(true).unwrap();
+        let (_services, mut source) =
+            (["centre", "crane"].map(|it| fixture.start(&format!("endpoint {it}.toml"))), None);
+        eventually("it has a picture", || {
+            camera.send_to(RTP, local(5000)).unwrap();
+            source = player.recv_from(&mut [0]).ok().map(|it| it.1);
+            source.is_some()
+        });
+        source
+    }));
+    assert_eq!(sources, [sources[0]; 3]);
+}

@@ -1,6 +1,6 @@
-//! How far a linked program has read a stream, in [notes](crate::runtime::Note) that outlast it.
+//! What a linked program has not read of a stream, in [notes](crate::runtime::Note) that outlast it.
 //!
-//! Its worker may be far ahead, as when the program hangs. So after a crash the next run reports all between the two.
+//! Its worker may be far ahead, as when the program hangs. So however the program ends, its next run reports all between the two.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,46 +9,52 @@ use hawser_proto::{ConnectionEvent, Epoch, Seq};
 
 use super::unread::Item;
 use crate::runtime::backlog::{Record, StreamEvent, only};
-use crate::runtime::{Note, NoteKind, Notebook, never_given};
+use crate::runtime::{Note, NoteKind, Notebook};
 
-/// Beyond so many, an unordered stream's gaps get no note.
-const MOST_GAPS: usize = 4_096;
+/// Beyond so many runs, the oldest is forgotten.
+const MOST_RUNS: usize = 1_024;
 
-/// A note that is dropped is erased, so only a crash leaves any.
 pub(super) struct Cursor {
     notebooks: [Notebook; 2],
-    /// It ends after the highest number that has been read.
+    /// That of the worker's present epoch. It ends after the highest number that has been read.
     read: Option<Note>,
-    /// The runs below that which have not been, in order.
-    gaps: Vec<Note>,
+    /// All else that has not been read: the gaps below that, and the rests of earlier epochs. Oldest first.
+    runs: Vec<Note>,
 }
 
 impl Cursor {
-    /// It begins where the last run's was. `ends` are the stream's, oldest first.
+    /// It begins with what its predecessors have left. `ends` are those of the stream's last epochs.
     pub fn open(notebook: &Notebook, ends: &[(Epoch, Seq)]) -> Self {
         // These make up for the worker's own, which are less exact.
         notebook.take(NoteKind::Unlogged);
         let notebooks = ["read", "unread"].map(|it| notebook.part(it));
-        let [all, mut gaps] = notebooks.each_ref().map(|it| it.take(NoteKind::Unread));
-        // A stream that was still closing may have had one too.
-        let read =
-            all.into_iter().max_by_key(|note| ends.iter().position(|it| it.0 == note.epoch()));
-        gaps.retain(|gap| read.as_ref().is_some_and(|it| it.epoch() == gap.epoch()));
-        gaps.sort_by_key(Note::place);
-        Self { notebooks, read, gaps }
+        let [last, mut runs] = notebooks.each_ref().map(|it| it.take(NoteKind::Unread));
+        runs.sort_by_key(|note| (ends.iter().position(|it| it.0 == note.epoch()), note.place()));
+        let mut own = Self { notebooks, read: None, runs };
+        for note in &last {
+            let end = ends.iter().find(|it| it.0 == note.epoch());
+            end.into_iter().for_each(|&(epoch, end)| own.add(epoch, note.numbers().end..end));
+        }
+        own
     }
 
-    /// What that run had and its program never read.
-    pub fn never_read(&self, ends: &[(Epoch, Seq)]) -> Vec<(Epoch, Range<Seq>)> {
-        let rest =
-            self.read.iter().flat_map(|it| never_given(ends, (it.epoch(), it.numbers().end)));
-        self.gaps.iter().map(|it| (it.epoch(), it.numbers())).chain(rest).collect()
+    /// What it has begun with.
+    pub fn never_read(&self) -> impl Iterator<Item = (Epoch, Range<Seq>)> {
+        self.runs.iter().map(|it| (it.epoch(), it.numbers()))
     }
 
-    /// The worker has begun an epoch, which the program may never read of.
-    pub fn expect(&mut self, epoch: Epoch) {
-        if self.read.is_none() {
-            self.enter(epoch);
+    /// The worker has queued this event.
+    pub fn expect(&mut self, event: &StreamEvent) {
+        match *event {
+            StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) => {
+                self.read = self.notebooks[0].write(NoteKind::Unread, epoch, Seq(0)..Seq(0));
+            }
+            StreamEvent::Connection(ConnectionEvent::EpochEnded { epoch, next, .. }) => {
+                let read = self.read.take();
+                read.iter().for_each(|it| self.add(epoch, it.numbers().end..next));
+            }
+            StreamEvent::LostAfterEnd(epoch, ref numbers) => self.add(epoch, numbers.clone()),
+            _ => {}
         }
     }
 
@@ -56,54 +62,53 @@ impl Cursor {
     pub fn follow(&mut self, item: &Item) {
         match item {
             Item::Message(header, _) => self.pass(header.epoch, only(header.seq)),
-            Item::Record(Record { epoch, event, .. }) => match event {
-                StreamEvent::Lost { among, .. } => self.pass(*epoch, among.clone()),
-                StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) => self.enter(*epoch),
-                StreamEvent::LostAfterEnd(epoch, numbers) if self.is_in(*epoch) => {
-                    self.pass(*epoch, numbers.clone())
-                }
-                _ => {}
-            },
-            Item::Closed => {}
-        }
-    }
-
-    fn is_in(&self, epoch: Epoch) -> bool {
-        self.read.as_ref().is_some_and(|it| it.epoch() == epoch)
-    }
-
-    fn enter(&mut self, epoch: Epoch) {
-        if !self.is_in(epoch) {
-            self.read = self.notebooks[0].write(NoteKind::Unread, epoch, Seq(0)..Seq(0));
-            self.gaps.clear();
+            Item::Record(Record {
+                epoch, event: StreamEvent::Lost { among: numbers, .. }, ..
+            })
+            | Item::Record(Record { event: StreamEvent::LostAfterEnd(epoch, numbers), .. }) => {
+                self.pass(*epoch, numbers.clone())
+            }
+            _ => {}
         }
     }
 
     fn pass(&mut self, epoch: Epoch, numbers: Range<Seq>) {
-        self.enter(epoch);
-        let Some(read) = &self.read else { return };
-        let next = read.numbers().end;
-        if next < numbers.start {
-            self.gaps.extend(self.write_gap(epoch, next..numbers.start));
+        let next = self.read.as_ref().filter(|it| it.epoch() == epoch).map(|it| it.numbers().end);
+        if let Some(next) = next {
+            self.add(epoch, next..numbers.start);
+            self.read.iter().for_each(|it| it.add(&numbers));
         }
-        read.add(&numbers);
-        if numbers.start < next {
-            let first = self.gaps.partition_point(|it| it.numbers().end <= numbers.start);
-            let last = self.gaps.partition_point(|it| it.numbers().start < numbers.end);
-            let rests = self.gaps[first..last]
-                .iter()
-                .map(Note::numbers)
-                .flat_map(|it| [it.start..numbers.start, numbers.end..it.end]);
-            let rests = Vec::from_iter(
-                rests.filter(|it| !it.is_empty()).filter_map(|it| self.write_gap(epoch, it)),
-            );
-            self.gaps.splice(first..last, rests);
+        if next.is_none_or(|it| numbers.start < it) {
+            self.remove(epoch, numbers);
         }
     }
 
-    fn write_gap(&self, epoch: Epoch, numbers: Range<Seq>) -> Option<Note> {
-        (self.gaps.len() < MOST_GAPS)
-            .then(|| self.notebooks[1].write(NoteKind::Unread, epoch, numbers))?
+    fn add(&mut self, epoch: Epoch, numbers: Range<Seq>) {
+        if !numbers.is_empty() {
+            self.runs.drain(..(self.runs.len() + 1).saturating_sub(MOST_RUNS));
+            self.runs.extend(self.notebooks[1].write(NoteKind::Unread, epoch, numbers));
+        }
+    }
+
+    fn remove(&mut self, epoch: Epoch, Range { start, end }: Range<Seq>) {
+        let overlaps =
+            |it: &Note| it.epoch() == epoch && it.numbers().start < end && start < it.numbers().end;
+        while let Some(index) = self.runs.iter().position(overlaps) {
+            let own = self.runs[index].numbers();
+            let below = Some(own.start..start).filter(|it| !it.is_empty());
+            let below = below.and_then(|it| self.notebooks[1].write(NoteKind::Unread, epoch, it));
+            match end < own.end {
+                true => self.runs[index].set(end..own.end),
+                false => _ = self.runs.remove(index),
+            }
+            self.runs.splice(index..index, below);
+        }
+    }
+}
+
+impl Drop for Cursor {
+    fn drop(&mut self) {
+        self.runs.drain(..).chain(self.read.take()).for_each(Note::keep);
     }
 }
 
@@ -115,27 +120,68 @@ impl fmt::Debug for Cursor {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::{BTreeSet, VecDeque};
+
+    use hawser_proto::Time;
+
     use super::*;
 
+    /// The worker is any way ahead, also by more epochs than it remembers, and several runs end one after another.
     #[test]
-    fn after_a_crash_the_next_run_reports_just_what_the_program_has_not_read() {
+    fn however_a_program_ends_its_next_run_reports_just_what_it_has_not_read() {
         for seed in 0..500 {
             let (mut rng, notebook) = (fastrand::Rng::with_seed(seed), Notebook::default());
-            let ends = [(Epoch(1), Seq(30)), (Epoch(2), Seq(30))];
-            let mut unread = Vec::from_iter((0..60).map(|it| (1 + it / 30, it % 30)));
-            let disorder = rng.choice([1, 8]).unwrap();
-            unread.sort_by_cached_key(|it| std::cmp::Reverse((it.0, it.1 + rng.u64(..disorder))));
-            let mut cursor = Cursor::open(&notebook, &[]);
-            ends.iter().for_each(|it| cursor.expect(it.0));
-            for (epoch, seq) in unread.split_off(rng.usize(..=60)).into_iter().rev() {
-                cursor.pass(Epoch(epoch), only(Seq(seq)));
+            let (mut unread, mut ends, mut epoch) = (BTreeSet::new(), Vec::new(), Epoch(0));
+            for _ in 0..4 {
+                let mut cursor = Cursor::open(&notebook, &ends);
+                let named = cursor
+                    .never_read()
+                    .flat_map(|(epoch, it)| (it.start.0..it.end.0).map(move |seq| (epoch.0, seq)));
+                let mut named = Vec::from_iter(named);
+                named.sort_unstable();
+                assert!(named.iter().eq(&unread), "seed {seed}: {named:?}, not {unread:?}");
+                let mut queue = VecDeque::from_iter(named);
+                let (mut next, disorder) = (None, rng.choice([1, 4]).unwrap());
+                for _ in 0..rng.u32(..120) {
+                    match (rng.u8(..10), next) {
+                        (0, Some(seq)) => {
+                            let (end, clean) = (Seq(seq), false);
+                            let ended = ConnectionEvent::EpochEnded {
+                                epoch,
+                                next: end,
+                                confirmed: end,
+                                clean,
+                            };
+                            cursor.expect(&StreamEvent::Connection(ended));
+                            cursor.expect(&StreamEvent::LostAfterEnd(epoch, only(end)));
+                            unread.insert((epoch.0, seq));
+                            queue.push_back((epoch.0, seq));
+                            next = None;
+                        }
+                        (0..6, None) => {
+                            (epoch, next) = (Epoch(epoch.0 + 1), Some(0));
+                            cursor
+                                .expect(&StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)));
+                        }
+                        (1..6, Some(seq)) => {
+                            unread.insert((epoch.0, seq));
+                            queue.push_back((epoch.0, seq));
+                            next = Some(seq + 1);
+                        }
+                        _ => {
+                            let Some(it) = queue.remove(rng.usize(..disorder)) else { continue };
+                            let event = StreamEvent::lost(only(Seq(it.1)));
+                            cursor.follow(&Item::Record(Record {
+                                at: Time::default(),
+                                epoch: Epoch(it.0),
+                                event,
+                            }));
+                            unread.remove(&it);
+                        }
+                    }
+                }
+                ends = Vec::from_iter(next.map(|it| (epoch, Seq(it))));
             }
-            cursor.read.into_iter().chain(cursor.gaps).for_each(Note::keep);
-            let named = Cursor::open(&notebook, &ends).never_read(&ends).into_iter();
-            let named =
-                named.flat_map(|(epoch, it)| (it.start.0..it.end.0).map(move |seq| (epoch.0, seq)));
-            unread.sort_unstable();
-            assert_eq!(Vec::from_iter(named), unread, "seed {seed}");
         }
     }
 }

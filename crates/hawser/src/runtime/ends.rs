@@ -27,6 +27,8 @@ const HAS_PEER: u32 = 32;
 const HAS_PLACE: u32 = 64;
 /// What it lacked has been reported with an earlier epoch.
 const IS_COMPLETE: u32 = 128;
+/// Its sender has told of it, and does so with each epoch until one has a message.
+pub(super) const IS_RETOLD: u32 = 256;
 
 /// Who has had a sender's epoch.
 #[derive(Clone, Copy)]
@@ -70,7 +72,12 @@ impl<'a> Ends<'a> {
         self.notes.push(note);
         self.notes.sort_by_key(order);
         let most = if self.notebook.has_room_to_spare() { MOST_ENDS } else { FEWEST_ENDS };
-        self.notes.drain(..self.notes.len().saturating_sub(most));
+        // Each kind has room of its own, so that empty epochs do not push out one that will be told again.
+        for is_retold in [false, true] {
+            let is_such = |it: &Note| has(it, IS_RETOLD) == is_retold;
+            let too_many = self.iter().filter(|it| is_such(it)).count().saturating_sub(most);
+            self.notes.extract_if(.., |it| is_such(it)).take(too_many).for_each(drop);
+        }
     }
 
     /// Notes an epoch that it has had no note of, and whose turn among the others is not known.
@@ -80,7 +87,7 @@ impl<'a> Ends<'a> {
             self.notes.remove(self.notes.partition_point(|it| order(it) == 0).min(MOST_ENDS / 2));
         }
         let note = self.notebook.write(NoteKind::End, epoch, numbers);
-        self.notes.splice(..0, note.inspect(|it| mark(it, IS_FOLLOWED)));
+        self.notes.splice(..0, note.inspect(|it| mark(it, IS_FOLLOWED | IS_RETOLD)));
     }
 
     pub fn retain(&mut self, keeps: impl Fn(&Note) -> bool) {

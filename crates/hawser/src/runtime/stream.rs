@@ -1,6 +1,7 @@
 //! The streams of one connection, and the routing of events to their adapters.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
@@ -15,6 +16,7 @@ use super::clock::now;
 use super::ends::Address;
 use super::hidden::Hidden;
 use super::link_word::LinkWord;
+use super::noted_count::NotedCount;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
 use super::tail::{Fate, Tail};
@@ -68,6 +70,7 @@ pub(super) struct Stream {
     pub epoch: Cell<Option<Epoch>>,
     /// The place of a send stream's present or next epoch, unless its messages are another's.
     pub count: Cell<Option<Count>>,
+    pub noted_count: Option<Arc<NotedCount>>,
     pub checked_to: CheckedTo,
     /// It has had no epoch since a switch or the end of a driver's, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
@@ -182,6 +185,14 @@ impl Stream {
             adapter.flush();
             adapter.handle_lost_after_end(self.key, epoch, numbers);
         })
+    }
+
+    /// A send stream's present epoch has used the numbers before `next`.
+    pub fn reach(&self, next: Seq) {
+        self.tail.reach(next);
+        if let Some((noted, first)) = self.noted_count.as_ref().zip(self.count.get()) {
+            noted.set(first.after(next.0));
+        }
     }
 
     /// From now until its next epoch, the count includes what its adapter refuses. A watcher's epoch spans that time.
@@ -479,6 +490,7 @@ impl<'a> Dispatcher<'a> {
             stream
                 .count
                 .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
+            stream.noted_count.iter().zip(stream.count.get()).for_each(|(noted, it)| noted.set(it));
             if self.spells.is_of_drive && stream.direction == Direction::Send {
                 stream.follow_refused(self.adapters);
                 stream.awaits_switch.set(true);

@@ -1,8 +1,8 @@
 //! The ports from which a receive gateway sends its messages and its RTCP. They are the same in each run, since a reader may
 //! hold on to its first sender: an RTP player takes a known source from another port for a collision (RFC 3550, section 8.2).
 //!
-//! The first choice follows from the gateway's settings, so it outlasts a boot and an empty disk. If that port is taken,
-//! a note keeps the one that the gateway has had in its place. [`SourcePorts`] gives out all of them before any socket opens.
+//! The first choice follows from the gateway's settings, so it outlasts a boot and an empty disk. Until a boot,
+//! a note keeps the one that the gateway has had. [`SourcePorts`] gives out all of them before any socket opens.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -49,11 +49,14 @@ pub(super) struct SourcePort {
 }
 
 impl SourcePorts {
-    /// Call it before these peers open any socket. A port that two gateways want goes to the same one in each run.
+    /// Call it before these peers open any socket. A port that two gateways want goes to the one that has had it, or
+    /// else to the first in the file.
     pub fn reserve(peers: &[PeerSettings]) -> Self {
         let (ports, mut all) = (KernelsPorts::read(), Vec::new());
         let streams = peers.iter().flat_map(|peer| peer.streams.iter().map(move |it| (peer, it)));
-        for (peer, stream) in streams.clone() {
+        let [received, sent] = [Direction::Receive, Direction::Send]
+            .map(|way| streams.clone().filter(move |it| it.1.direction == way));
+        for (peer, stream) in received.chain(sent) {
             let own = stream
                 .gateway
                 .filter(|it| stream.direction == Direction::Receive && it.two_way.is_none());
@@ -62,7 +65,7 @@ impl SourcePorts {
                 output.map(|it| SourcePort::new(it, Some(Notebook::of(peer, stream)), &ports)),
             );
         }
-        all.sort_by_key(|it| (it.noted.is_none(), it.output));
+        all.sort_by_key(|it| it.noted.is_none());
         let (mut owners, mut own) = (OWNERS.lock(), Vec::new());
         owners.retain(|_, it| it.strong_count() > 0);
         // No gateway's second choice takes another's first.
@@ -124,7 +127,7 @@ impl SourcePort {
 
     /// The gateway has this port now.
     pub fn keep(&mut self, port: u16) {
-        self.noted = Some(port).filter(|it| self.choices.first() != Some(it));
+        self.noted = Some(port);
         let Some(notebook) = &self.notebook else { return };
         drop(notebook.take(NoteKind::End));
         let write = |it: u16| notebook.write(NoteKind::End, Epoch(0), Seq(0)..Seq(it.into()));

@@ -414,9 +414,9 @@ impl Stream {
     }
 
     /// At a linked endpoint: reports what the last run's reader never read, and notes how far this one's has come.
-    pub(super) fn follow_reader(&self, cursor: Cursor, ends: &[(Epoch, Seq)]) {
+    pub(super) fn follow_reader(&self, cursor: Cursor) {
         let mut state = self.lock();
-        for (epoch, numbers) in cursor.never_read(ends) {
+        for (epoch, numbers) in cursor.never_read() {
             state.tell(StreamEvent::LostAfterEnd(epoch, numbers));
         }
         state.unread.cursor = Some(cursor);
@@ -479,8 +479,6 @@ impl Stream {
         let mut state = self.lock();
         state.tell_the_rest();
         state.unread.close();
-        // It would take its successors' epochs for unread.
-        state.unread.cursor = None;
         if state.has_had_queue || self.outgoing().is_none() {
             self.peer().registry().closed.add(self);
         }

@@ -342,3 +342,15 @@ fn another_host_with_the_same_console_neither_doubts_nor_settles_an_end() {
     }
     assert_eq!(reports, [(0, Fate::Lost, Seq(3)..Seq(10))]);
 }
+
+#[test]
+fn an_end_that_an_idle_sender_tells_through_many_takes_is_never_put_in_doubt() {
+    let (tail, mut reports) = (after_a_boot(Direction::Receive), Vec::new());
+    drive(&tail, 1, None, 13);
+    for epoch in 2..30 {
+        drive(&tail, epoch, None, 0);
+        let end = EarlierEnd { epoch: 5 << 48 | 1, session: 1, confirmed: Seq(0), next: Seq(18) };
+        tail.report_unconfirmed(end, |fate, it| reports.push((fate, it)));
+    }
+    assert_eq!(reports, [(Fate::Lost, Seq(13)..Seq(18))]);
+}

@@ -1,0 +1,52 @@
+//! A crane's [`Count`] of one stream, in a note, so that its next run goes on with it.
+//!
+//! Its desks then find what a restart has cut off by subtraction, whichever host or drive they had it from. A stream that a
+//! reload starts begins a count of its own: its watchers may keep their epoch, and it does not know what was refused meanwhile.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hawser_proto::{Count, Epoch, Role, Seq};
+
+use super::{Note, NoteKind, Notebook, last_run};
+use crate::config::{Direction, PeerSettings, StreamSettings};
+
+/// Its extra words are the count's two, and the process's name. A stream shares it with those of its drives.
+pub(super) struct NotedCount(Option<Note>);
+
+impl NotedCount {
+    /// There is none unless a crane with a list of consoles sends the stream. It comes with the last run's count.
+    pub fn open(
+        peer: &PeerSettings,
+        stream: &StreamSettings,
+    ) -> Option<(Arc<Self>, Option<Count>)> {
+        let is_crane = peer.config.role == Role::Responder && peer.config.handover.is_some();
+        let is_counted =
+            is_crane && stream.direction == Direction::Send && stream.switched.is_none();
+        let notebook = is_counted.then(|| Notebook::of(peer, stream).part("count"))?;
+        let process = u64::from_be_bytes(*last_run::own()?.first_chunk()?);
+        let old = notebook.take(NoteKind::End);
+        // With two, a reload was under way.
+        let last = old.first().filter(|it| old.len() == 1 && it.reader() != 0);
+        let last =
+            last.map(|it| it.extras().map(|it| it.load(Relaxed))).filter(|it| it[2] != process);
+        let own = Self(notebook.write(NoteKind::End, Epoch(0), Seq(0)..Seq(0)));
+        own.0.as_ref()?.extras()[2].store(process, Relaxed);
+        let last = last.map(|[run, before, _]| Count { run, before }).inspect(|&it| own.set(it));
+        Some((own.into(), last))
+    }
+
+    /// `next` is the place of the stream's next message.
+    pub fn set(&self, next: Count) {
+        let Some(note) = &self.0 else { return };
+        note.extras()[0].store(next.run, Relaxed);
+        note.extras()[1].store(next.before, Relaxed);
+        note.set_reader(1);
+    }
+}
+
+impl Drop for NotedCount {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Note::keep);
+    }
+}
