@@ -16,7 +16,8 @@ The first sender numbers each message once. Whoever reads last says how far it h
 | a receiver | how far it has reported each epoch, and its place in a desk's count | eight notes | itself |
 | a receiver | that it has had no epoch in a session | four notes | itself, from zero |
 | a program that reads a ring | its last number | the program | its next service |
-| a linked program | its last number and its gaps | notes (`endpoint/cursor.rs`) | its next run |
+| a linked program | its last send, and each run that it has not read | notes (`endpoint/cursor.rs`) | its next run |
+| a crane | its count of each stream | a note (`runtime/noted_count.rs`) | its desks |
 | a desk | the total of a drive's commands | its notes to all its hosts, which copy it | the crane |
 
 A receiver raises its note only after the report has gone to the adapter, so a crash repeats a report and never drops one. A sender forgets an end only when that peer has confirmed a message that left after the frame.
@@ -36,8 +37,7 @@ A receiver raises its note only after the report has gone to the adapter, so a c
 
 - **Hosts still keep some books.** `Queue::miss` puts a reloaded sender's last losses at the start of the next epoch, where a reader of plain frames gets them, and the Ended frame brings those in time for that.
   `carried.rs` covers a desk that crashes, and an epoch that ends before its count has come. To delete them would take frames from programs that read them today.
-- By reading, a desk gets no numbers for the end of a crane's run if the crane restarts and its host dies too. The crane's count could go on through a restart, in a note.
-  That was not built: a watcher's epoch can span a quick restart of a driven crane, and its numbers would then skip the time in which nothing ran.
+- A desk's last commands can still get no number: [KL6](../bugs/open/KL6-a-removed-direct-drivers-commands-get-no-number.md) and [KL7](../bugs/open/KL7-a-crane-that-boots-under-a-desk-logs-no-doubt.md).
 - A sender that boots, or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
 - The receiver's list of ends in memory, `last_place.rs` and the marks for "may have more" are gone.
 
@@ -56,8 +56,8 @@ The checker of the outside test of the core played 30 random ports of 20 s, with
 | for each | cost |
 | --- | --- |
 | message through a gateway, a tunnel, a ring or a host | nothing new |
-| message that a linked program with a file reads | one comparison and two stores, in its own thread |
-| feed of a ring, or of any stream | one comparison |
+| message that a linked program with a file reads or sends | one comparison and two stores, in its own thread |
+| feed of a stream | two or three comparisons, and at a crane three stores |
 | round of deliveries at a host | one more look into a table that it has just used |
 | tally, four times a second | 4 to 8 bytes |
 | epoch that follows an unconfirmed end | about 24 bytes in each control packet, for a second |

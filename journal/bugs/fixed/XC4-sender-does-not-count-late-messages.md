@@ -8,8 +8,7 @@ Found by the outside test of the core (a model), on real processes.
 
 **Cause.** The sender counted a message at its confirmation, before the receiver's check for hidden pauses. A counter cannot fall, so it took later losses out of later messages.
 
-**Fix.** The receiver says up to which number it is checked, and the sender counts no further. What is unchecked when an epoch ends counts as it did before.
-So does what is unchecked when the stream falls idle, which waits for a second after the last confirmation. The first form lacked that, and the outside checker found one message in no count.
+**Fix.** The receiver says up to which number it is checked, and the sender counts no further. [KL4](KL4-unchecked-messages-count-as-received-at-an-end.md) and [KL5](KL5-a-resting-streams-last-messages-have-no-outcome.md) say what becomes of the rest when no further tally comes.
 Streams of desks are left as they were, since a forwarder's check can stay open.
 
 **Cost.** A frame of 4 to 8 bytes with each tally. A sender's counts lag by up to two checks more, about 0.3 s.

@@ -13,4 +13,4 @@ That is exact, so it also ends the doubt that [XC2](XC2-crash-leaves-messages-in
 
 **Cost.** Nothing for a ring. A linked program with a file stores two words for each message that it reads.
 
-**Test.** `a_program_whose_ring_was_full_when_its_service_died_gets_a_number_for_each_message`, which failed before, `a_linked_program_that_hangs_and_is_killed_hears_of_all_that_it_never_read` and `after_a_crash_the_next_run_reports_just_what_the_program_has_not_read`. The script held.
+**Test.** `a_program_whose_ring_was_full_when_its_service_died_gets_a_number_for_each_message`, which failed before, `a_linked_program_that_hangs_and_is_killed_hears_of_all_that_it_never_read` and `however_a_program_ends_its_next_run_reports_just_what_it_has_not_read`. The script held.

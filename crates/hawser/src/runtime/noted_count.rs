@@ -26,11 +26,12 @@ impl NotedCount {
         let notebook = is_counted.then(|| Notebook::of(peer, stream).part("count"))?;
         let process = u64::from_be_bytes(*last_run::own()?.first_chunk()?);
         let old = notebook.take(NoteKind::End);
-        // With two, a reload was under way.
-        let last = old.first().filter(|it| old.len() == 1 && it.reader() != 0);
+        // A stream that a reload has replaced has left one too.
+        let last = old.iter().max_by_key(|it| it.place()).filter(|it| it.reader() != 0);
         let last =
             last.map(|it| it.extras().map(|it| it.load(Relaxed))).filter(|it| it[2] != process);
-        let own = Self(notebook.write(NoteKind::End, Epoch(0), Seq(0)..Seq(0)));
+        let own =
+            Self(notebook.write(NoteKind::End, Epoch(0), Seq(0)..Seq(crate::now().as_nanos())));
         own.0.as_ref()?.extras()[2].store(process, Relaxed);
         let last = last.map(|[run, before, _]| Count { run, before }).inspect(|&it| own.set(it));
         Some((own.into(), last))
