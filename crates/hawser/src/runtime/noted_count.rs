@@ -15,12 +15,13 @@ use crate::config::{Direction, PeerSettings, StreamSettings};
 pub(super) struct NotedCount(Option<Note>);
 
 impl NotedCount {
-    /// There is none unless a crane with a list of consoles sends the stream. It comes with the last run's count.
+    /// There is none unless a crane sends the stream that has a list of consoles, or allows direct drives. It comes with the last run's count.
     pub fn open(
         peer: &PeerSettings,
         stream: &StreamSettings,
     ) -> Option<(Arc<Self>, Option<Count>)> {
-        let is_crane = peer.config.role == Role::Responder && peer.config.handover.is_some();
+        let is_crane = peer.config.role == Role::Responder
+            && (peer.config.handover.is_some() || !peer.drive.is_empty());
         let is_counted =
             is_crane && stream.direction == Direction::Send && stream.switched.is_none();
         let notebook = is_counted.then(|| Notebook::of(peer, stream).part("count"))?;
