@@ -38,6 +38,7 @@ A receiver raises its note only after the report has gone to the adapter, so a c
 - **Hosts still keep some books.** `Queue::miss` puts a reloaded sender's last losses at the start of the next epoch, where a reader of plain frames gets them, and the Ended frame brings those in time for that.
   `carried.rs` covers a desk that crashes, and an epoch that ends before its count has come. To delete them would take frames from programs that read them today.
 - A desk's last commands can still get no number: [KL6](../bugs/open/KL6-a-removed-direct-drivers-commands-get-no-number.md) and [KL7](../bugs/open/KL7-a-crane-that-boots-under-a-desk-logs-no-doubt.md).
+- A displaced direct driver can be told that it lost video that it has had ([KL13](../bugs/open/KL13-a-displaced-driver-is-told-that-it-lost-what-it-has-had.md)), and a paused reader of a ring can miss an epoch that only the log names ([KL14](../bugs/open/KL14-a-paused-reader-is-not-told-of-an-epoch-between-restarts.md)).
 - A sender that boots, or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
 - The receiver's list of ends in memory, `last_place.rs` and the marks for "may have more" are gone.
 
