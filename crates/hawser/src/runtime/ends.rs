@@ -27,6 +27,16 @@ const HAS_PEER: u32 = 32;
 const HAS_PLACE: u32 = 64;
 /// What it lacked has been reported with an earlier epoch.
 const IS_COMPLETE: u32 = 128;
+/// Its sender has told of it, and does so with each epoch until one has a message.
+pub(super) const IS_RETOLD: u32 = 256;
+
+/// Who has had a sender's epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Address {
+    pub session: u64,
+    pub console: Console,
+    pub generation: u32,
+}
 
 /// Those that a notebook has, oldest first. They go back into it when this is dropped.
 pub(super) struct Ends<'a> {
@@ -62,7 +72,12 @@ impl<'a> Ends<'a> {
         self.notes.push(note);
         self.notes.sort_by_key(order);
         let most = if self.notebook.has_room_to_spare() { MOST_ENDS } else { FEWEST_ENDS };
-        self.notes.drain(..self.notes.len().saturating_sub(most));
+        // Each kind has room of its own, so that empty epochs do not push out one that will be told again.
+        for is_retold in [false, true] {
+            let is_such = |it: &Note| has(it, IS_RETOLD) == is_retold;
+            let too_many = self.iter().filter(|it| is_such(it)).count().saturating_sub(most);
+            self.notes.extract_if(.., |it| is_such(it)).take(too_many).for_each(drop);
+        }
     }
 
     /// Notes an epoch that it has had no note of, and whose turn among the others is not known.
@@ -72,7 +87,7 @@ impl<'a> Ends<'a> {
             self.notes.remove(self.notes.partition_point(|it| order(it) == 0).min(MOST_ENDS / 2));
         }
         let note = self.notebook.write(NoteKind::End, epoch, numbers);
-        self.notes.splice(..0, note.inspect(|it| mark(it, IS_FOLLOWED)));
+        self.notes.splice(..0, note.inspect(|it| mark(it, IS_FOLLOWED | IS_RETOLD)));
     }
 
     pub fn retain(&mut self, keeps: impl Fn(&Note) -> bool) {
@@ -85,17 +100,15 @@ impl<'a> Ends<'a> {
         last.map(|it| (it.epoch(), it.numbers().end))
     }
 
-    /// At a sender: those that this peer is owed, newest first.
-    pub fn owed_to(&self, peer: Console) -> impl Iterator<Item = EarlierEnd> {
+    /// At a sender: those that the peer at this address may be owed, newest first. Another generation of its console may be
+    /// another host, which must have no doubt about an epoch that it does not know.
+    pub fn owed_to(&self, to: Address) -> impl Iterator<Item = EarlierEnd> {
         self.iter().rev().filter_map(move |note| {
-            let (session, _) = address(note).filter(|it| it.1 == peer)?;
-            let Range { start: confirmed, end: next } = note.numbers();
-            (confirmed < next).then(|| EarlierEnd {
-                epoch: note.epoch().0,
-                session,
-                confirmed,
-                next,
-            })
+            let own = address(note)
+                .filter(|it| it.console == to.console && !note.numbers().is_empty())?;
+            let Range { start, end: next } = note.numbers();
+            let confirmed = if own.generation == to.generation { start } else { next };
+            Some(EarlierEnd { epoch: note.epoch().0, session: own.session, confirmed, next })
         })
     }
 
@@ -145,14 +158,14 @@ pub(super) fn mark(note: &Note, marks: u32) {
     note.set_reader(note.reader() | marks);
 }
 
-/// At a sender: the session of its epoch, and the peer that had it.
-pub(super) fn address(note: &Note) -> Option<(u64, Console)> {
+pub(super) fn address(note: &Note) -> Option<Address> {
     let [_, session, peer] = note.extras().map(|it| it.load(Relaxed));
-    Some((session, Console::new(peer as u8).filter(|_| has(note, HAS_PEER))?))
+    let console = Console::new(peer as u8).filter(|_| has(note, HAS_PEER))?;
+    Some(Address { session, console, generation: (peer >> 8) as u32 })
 }
 
-pub(super) fn set_address(note: &Note, (session, peer): (u64, Console)) {
-    set_extras(note, [session, peer.number().into()], HAS_PEER);
+pub(super) fn set_address(note: &Note, Address { session, console, generation }: Address) {
+    set_extras(note, [session, u64::from(generation) << 8 | u64::from(console.number())], HAS_PEER);
 }
 
 pub(super) fn set_place(note: &Note, first: Count) {
