@@ -88,3 +88,8 @@ The nearly full thread has 93% on time in place of 87%. The figure is erratic: w
 | when | what happens | what to do |
 | --- | --- | --- |
 | A relay sends costly but true equations | It is not quarantined, and can overload a receiving thread that is over 85% busy | Leave threads a quarter of their time |
+
+## Since a dense row waits for the poll
+
+Equations before sources are now seldom solved, [as a side effect](../../decisions/what-is-left-at-the-ends.md). The nearly full thread misses nothing on 14 of 16 seeds, and 0.03% on the worst, where it missed 7%. So its test has the plain limit again.
+The other lie was not played at that load, and a fuller thread still has to read the liar's datagrams.

@@ -108,7 +108,7 @@ fn true_equations_are_no_worse_than_a_cut_on_a_nearly_full_thread() {
         let mut rig = centre(Setup::kestrel(run.seed).losing(0.05), FIBRE, 5);
         rig.thread_keys(End::Receiver).work_ns = 2.9;
         turn(&mut rig, FIBRE, equations_before_sources());
-        run.share("on_time", on_time_for_all(&mut rig), 0.999).open_bug("X5");
+        run.share("on_time", on_time_for_all(&mut rig), 0.999);
     });
 }
 
