@@ -26,7 +26,7 @@ use std::{env, thread};
 pub use author::Author;
 pub use known_bug::known_bug;
 pub use namespace::{ALREADY_ISOLATED, isolate};
-pub use ports::{reserve_address, reserve_address_on, reserve_ports};
+pub use ports::{await_closed, reserve_address, reserve_address_on, reserve_ports};
 pub use standstills::Standstills;
 
 /// How long a test waits for what should take milliseconds, however busy the machine is.

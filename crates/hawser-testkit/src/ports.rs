@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixDatagram};
 
-use crate::isolate;
+use crate::{eventually, isolate};
 
 /// How many ports are reserved at once.
 const BLOCK: u16 = 10;
@@ -41,6 +41,12 @@ pub fn reserve_address() -> SocketAddr {
 /// A reserved port on `ip`.
 pub fn reserve_address_on(ip: IpAddr) -> SocketAddr {
     (ip, reserve_ports()).into()
+}
+
+/// Call it after closing a socket whose port is needed again. A child that another thread has just started holds
+/// that socket until its `exec`.
+pub fn await_closed(port: u16) {
+    eventually("the port is free", || !bound_ports().contains(&port));
 }
 
 /// Takes the block's lock, if nobody has it. The lock is an abstract Unix socket, since that has the

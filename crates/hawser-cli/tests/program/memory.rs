@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::time::Duration;
 use std::{fs, thread};
 
-use hawser_testkit::TIMEOUT;
+use hawser_testkit::{TIMEOUT, await_closed};
 
 use crate::fixture::Service;
 use crate::quickstart::{FIBRE, Quickstart};
@@ -39,6 +39,7 @@ fn a_relay_keeps_nothing_for_an_initial_that_is_repeated() {
         let len = in_its_place.recv(&mut buffer).unwrap();
         buffer[..len].to_vec()
     };
+    await_closed(address.port());
     let (relay, socket) =
         (quickstart.start_relay("fibre"), UdpSocket::bind("127.0.0.1:0").unwrap());
     socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
