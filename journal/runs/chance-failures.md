@@ -57,3 +57,10 @@ Two excuses had no bound, and now have one. P24's late end of an epoch is bounde
 | `interruptions::`, `a_command_finds_a_console_that…` | with stops | A child under `strace` can stay stopped |
 
 The system cases were not played with stops.
+
+## In the last full runs
+
+| test | what happened |
+| --- | --- |
+| `a_relay_keeps_nothing_for_an_initial…` | Its relay could not bind the port that the test had just closed. A child that another test starts holds a copy of each socket until its `exec`, which is the likely cause. The test now waits until the port is free |
+| `an_assignment_that_has_waited_at_a_paused_host…` | It failed once, outside CI: the paused host answered all three commands. Probably something else woke it, as the kernel does with an orphaned process group. That is not proved |
