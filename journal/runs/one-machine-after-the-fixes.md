@@ -122,7 +122,7 @@ Page faults take 9% of the cranes' time in the first tenth, and at most 1% later
 | with a training that went wrong | 7.69, 7.71, 7.71 | 8.40, 8.51, 8.52 | 13.04, 13.09, 13.37 | 0.029, 0.029, 0.012 |
 | bb339415, with the relays' steps and no profile | 7.93, 7.64, 7.80 | 8.11, 8.34, 8.46 | 12.91, 13.24, 13.48 | **1.1**, 0.014, 0.014 |
 
-The stale profile still gained 6% at the centre and 4% at the cranes. The training had the `llvm-profdata` of another LLVM, and the build was as with no profile; adfb1786 now stops that. So a fresh profile was not timed alone. It is within the 1 to 2% between *before* and *after*.
+The stale profile still gained 6% at the centre and 4% at the cranes. The training had the `llvm-profdata` of another LLVM, and its build is as slow as one with no profile; adfb1786 now stops that. So a fresh profile was not timed alone. It is within the 1 to 2% between *before* and *after*.
 [The relays' steps](../decisions/a-relays-crossings.md) gain about 1%.
 
 **[The trials at the ends](../decisions/what-is-left-at-the-ends.md),** with no profile, 12 s, the cut at 2 s, and the seeds 81021 to 81023. A star marks 3 to 9% stolen. The machine drifted by 2%. Most of these runs failed, whatever the switch: those without a star mostly by a group's commands, just under 99.9%.
@@ -157,16 +157,30 @@ ac20869c flips sixteen switches at random every 100 ms. These are from two runs 
 | `read_2ms` | -0.2; -0.2 | `no_timer_fp` | +0.2; 0.0 |
 | `cmd_fp_lasting` | 0.0; 0.0 | `no_ring_pf` | +0.4; -0.1 |
 
-## Other interfaces
+## Other loads and interfaces
 
-`scripts/time-interfaces` has no figures for *after*: its build of the program was cut off at a time limit. So **the library and the bindings are not compared.**
+`250-cranes` on the seeds 81071 to 81073. The first rows have `--streams 128 --seconds 12`, and no trunks. The next have 8 streams for 2 s, missed nothing, and give all roles' time.
+The tunnel carried 10,000 datagrams a second from `iperf3` over one veth, and lost none. Its times are both services'.
 
-The tunnel carried 10,000 datagrams a second from `iperf3`, over one veth, and lost none. The times are both services', in runs of 4 s. The machine's speed drifted by over 20% during them.
-
-| µs a datagram | before | after |
+| µs a message | before | after |
 | --- | --- | --- |
-| 64 bytes | 23.0, 28.2, 27.1 | 23.6, 31.1, 26.4 |
+| 128 streams: the receiver | 9.64, 8.99, 9.44 | 7.95, 8.57, 8.26 |
+| the relays | 15.19, 14.67, 12.22 | 13.13, 13.67, 13.82 |
+| the sender | 12.39, 13.48, 12.71 | 11.54, 12.21, 11.88 |
+| missed, % | **0.91, 0.021, 25** | 0.0097, 0.011, 0.0076 |
+| stolen, % | 0.4, 9.5, 38 | 0.3, 4.7, 7.3 |
+| rings, 64 bytes | 36.9, 34.9, 37.8 | 33.2, 35.4, 30.1 |
+| 9,000 bytes | 402, 286, 318 | 311, 289, 306 |
+| UDP gateways, 64 bytes | 34.9, 38.1, 41.0 | 38.6, 37.9, 33.8 |
+| 9,000 bytes | 275, 303, 298 | 297, 306, 303 |
+| the tunnel, 64 bytes | 20.4, 22.1, 25.6 | 23.5, 24.7, 23.2 |
+| 1,100 bytes | 24.3, 29.1, 28.4 | 30.3, 28.4, 26.2 |
+| the tunnel on another machine, 64 bytes | 23.0, 28.2, 27.1 | 23.6, 31.1, 26.4 |
 | 1,100 bytes | 23.9, 31.3, 29.5 | 26.8, 32.4, 29.4 |
+
+These runs vary by 20%, so they show only that nothing has got much slower. With 128 streams *before* had more time stolen, and the machine's first run, so that difference is no gain of the code. An earlier set of those runs, with 0.3.0, was lost to a mistake in reading the reports.
+
+**The library and the bindings are not compared.** `scripts/time-interfaces` did not start for *after*, whose build had reached its time limit.
 
 ## A machine that was not quiet
 
