@@ -55,9 +55,10 @@ impl Yielding {
     }
 
     /// It tells of silence only in a packet that `wants_answer`, since an idle crane may not have sent anything.
-    pub fn frame(&self, now: Time, wants_answer: bool) -> Option<Yield> {
+    pub fn frame(&self, now: Time, desk: &Desk, wants_answer: bool) -> Option<Yield> {
         match self.leaves_at {
-            Some(at) if at <= now => Some(Yield::Now),
+            // Its last tick as a controller may have been in a drain that has long ended.
+            Some(at) if at <= now && desk.is_draining() => Some(Yield::Now),
             _ => {
                 let stalled = self.stalls.recent(now);
                 let deaf = wants_answer.then(|| self.silence - self.absence);

@@ -86,6 +86,32 @@ fn a_drain_costs_each_stream_under_50_ms() {
     }
 }
 
+/// The crane hears only the packet that confirms the take, since the console stands still before its next tick.
+#[test]
+fn a_console_that_was_drained_earlier_keeps_the_crane_that_it_takes() {
+    for seed in 0..4 {
+        let (mut port, [first, _]) = with_spares(seed, None);
+        let desk = Desk::default();
+        port.connection(A).set_desk(desk.clone());
+        desk.set_draining(true);
+        port.allows_yielding = true;
+        port.run(2 * SECOND);
+        desk.set_draining(false);
+        port.run(SECOND + seed * 7 * MS);
+        port.start_take(A).unwrap();
+        for _ in 0..1_000 {
+            if port.controllers(CRANE).len() < 3 {
+                port.run(MS / 2);
+            }
+        }
+        port.change_end(A, Change::Pause);
+        port.run(SECOND);
+        port.change_end(A, Change::Wake);
+        port.run(SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(first), Some(A)]);
+    }
+}
+
 #[test]
 fn a_controller_that_limps_loses_the_crane_and_one_that_stalls_now_and_then_does_not() {
     for (stopped, running, moves) in
