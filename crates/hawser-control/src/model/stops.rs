@@ -155,3 +155,19 @@ fn an_older_assignment_at_the_next_host_undoes_no_release_that_the_crane_has_con
         assert_eq!(story.0.outcome_of(Command::control(0, 0)), Outcome::Refused, "{direct}");
     }
 }
+
+/// The second host does not reach the driver, so it keeps the release until it gets the crane.
+#[test]
+fn a_watchers_release_does_not_void_the_drivers_kept_one() {
+    let mut story = Story(World::new(1, (2, 1), true), Vec::new());
+    story.act(give(0, for_desk(1, Some((0, crate::Mode::Watch)))));
+    story.1.extend([Action::ToDesk(1, 0), Action::FromDesk(1, 0)]);
+    story.fail(Fault::LinkDown { host: 1, desk: 0, at_host: true });
+    story.0.pass(TimeDelta::from_millis(1_000));
+    story.act(give(1, for_desk(0, None)));
+    story.0.pass(TimeDelta::from_millis(1_000));
+    story.act(give(0, for_desk(1, None)));
+    assert!(story.0.cranes[0].record.driver().is_some());
+    story.fail(TAKEOVER);
+    assert_eq!(story.0.cranes[0].record.driver(), None);
+}
