@@ -10,4 +10,4 @@ Found by the outside test of the fixes of compare-and-set (a model), on real pro
 
 **To try.** Take a demotion in the right revision, and leave only the route alone. Nothing has been tried.
 
-**Test.** `tests/open-bugs/drives/kd17-a-released-cranes-driver-is-still-listed-in-control.py`, on request.
+**Test.** `tests/open-bugs/drives/kd17-a-released-cranes-driver-is-still-listed-in-control.py`, on request. It showed in two runs of three.
