@@ -131,6 +131,18 @@ tests:
         exp_samples:
           - { labels: '{peer="moved"}', value: 0.5 }
 
+  - name: A new crane is listed from second 470. The time before that is no outage.
+    interval: 5s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x150 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="new",quality="good"}'
+        values: _x94 0+5x56
+    promql_expr_test:
+      - expr: min_over_time(peer:hawser_crane_available:ratio4m[12m]) + min_over_time(peer:hawser_crane_good:ratio4m[12m])
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="new"}', value: 2 }
+
   - name: Two targets have one name, since two centres have such a host, or since a label changes. Each crane is dead in minute 11.
     interval: 5s
     input_series:

@@ -43,7 +43,7 @@ groups:
       # A crane has one `id` at all its centres, and whichever has control serves it. Where several connections share a name,
       # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst. A host of c538f867 gives no `id`.
       #
-      # A crane that has had a level, and that no host lists, is out for as long as it is among the fleet's targets.
+      # A new crane gets its level from its first whole interval. A crane that has had one, and that no host lists, is out for as long as it is among the fleet's targets.
       - record: peer:hawser_crane_available:ratio4m
         expr: |
           clamp_max(min by (peer) (
@@ -51,6 +51,10 @@ groups:
               + on (peer, role) group_left () sum by (peer, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{id=""})
             or on (peer, role) sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m)
           ), 1)
+            and on (peer) (
+              peer:hawser_crane_available:ratio4m or peer:hawser_crane_available:ratio30d
+                or last_over_time(hawser_crane_seconds_total{quality="good"}[4m] offset 4m)
+            )
           or (
             0 * (peer:hawser_crane_available:ratio4m or peer:hawser_crane_available:ratio30d)
               and on (peer) label_replace(up{group="cranes"}, "peer", "$1", "instance", "(.*)")
@@ -62,6 +66,7 @@ groups:
               + on (peer, role) group_left () sum by (peer, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good",id=""})
             or on (peer, role) sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good"})
           ), 1)
+            and on (peer) peer:hawser_crane_available:ratio4m
           or 0 * peer:hawser_crane_available:ratio4m
 
       - record: peer:hawser_crane_available:ratio30d

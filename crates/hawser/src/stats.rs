@@ -197,7 +197,8 @@ pub struct Failures {
     pub icmp_error: Option<hawser_io::IcmpError>,
     /// While that lasts: when the last error came that did not show which message it was about.
     pub icmp_error_at: Option<Time>,
-    /// It is a desk's, and leads to no crane, so it is meant to refuse its messages.
+    /// It is a desk's, and leads to no crane, so it is meant to refuse its messages. Or it is a host's, and has commands
+    /// for a crane that no desk drives.
     pub is_unassigned: bool,
     /// Its connection is between a desk and a host, and the desk has no crane of that host's. Or it is a crane's, and
     /// its messages go by the crane's other connection, because a desk drives directly. Or it is a direct driver's, and
@@ -207,6 +208,23 @@ pub struct Failures {
     pub unserved: Option<Unserved>,
     /// A gateway or a host has had no message for its stream's `silent_after`.
     pub is_silent: bool,
+    /// The latest gap of the drive that it carries, as the desk has had that.
+    pub gap: Option<Gap>,
+    /// Apart from such gaps, for how long the drive's other end has lacked its messages. A miss counts as one message's time.
+    pub lacked: TimeDelta,
+    /// It is a host's, so its messages may reach their desk by another host.
+    pub is_passed_on: bool,
+    /// It is a host's, and its desk has a crane from another.
+    pub has_moved: bool,
+}
+
+/// A time in which a desk's applications were owed messages, and got none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// When the last one before it was handed over.
+    pub since: Time,
+    /// When the next was. There is none while it lasts.
+    pub until: Option<Time>,
 }
 
 /// The kind of desk that gets nothing of its crane. The worse comes last.

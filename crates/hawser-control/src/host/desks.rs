@@ -436,7 +436,7 @@ impl Host {
             let is_unserved = desk.claim.as_ref().is_some_and(|it| !it.holding.is_served);
             is_heard
                 && (is_unserved || it.drives_directly())
-                && self.cranes.get(&it.crane).is_some_and(|crane| crane.name == it.name)
+                && self.cranes.get(&it.crane).map_or(is_unserved, |crane| crane.name == it.name)
         };
         let (assignment, is_confirmed) = match (&desk.service, desk.claimed().filter(is_waiting)) {
             (Some(it), _) => (Some(it.assignment.clone()), is_current && it.step == Step::Done),
@@ -450,6 +450,18 @@ impl Host {
             false => desk.service.as_ref().is_some_and(|it| it.is_listed),
         };
         Some(Listing { assignment, is_confirmed, is_served })
+    }
+
+    /// Whether the desk says that it gets a crane, and this host gives it none.
+    pub fn is_served_elsewhere(&self, number: u16) -> bool {
+        let desk = self.desks.get(&number).filter(|it| it.is_heard && it.service.is_none());
+        let claim = desk.filter(|it| it.claimed().is_some()).and_then(|it| it.claim.as_ref());
+        claim.is_some_and(|it| it.holding.is_served)
+    }
+
+    /// The desk that a crane's record has in control.
+    pub fn driver(&self, crane: u16) -> Option<u16> {
+        Some(self.cranes.get(&crane)?.driver?.desk)
     }
 
     /// A drive that the host knows only from the crane's record.

@@ -47,7 +47,7 @@ struct Counts {
 enum Task {
     /// With whether its gap still grows.
     Lasting(GapId, bool, Box<Record>),
-    /// It has no record if there was no room for that.
+    /// It has no record if it is withdrawn, or there was no room for that.
     Over(GapId, Option<Box<Record>>),
     Entry(Box<Entry>),
     Names(Vec<Naming>),
@@ -129,6 +129,14 @@ impl Queue {
         if lineage_in_force().is_some() && self.counts.waiting.load(Relaxed) < 2 * WAITING {
             self.counts.waiting.fetch_add(1, Relaxed);
             self.tasks.send(Task::Names(names)).ok();
+        }
+    }
+
+    /// Forgets a gap that was added as lasting.
+    pub fn withdraw(&self, id: GapId) {
+        if self.counts.waiting.load(Relaxed) < 2 * WAITING {
+            self.counts.waiting.fetch_add(1, Relaxed);
+            self.tasks.send(Task::Over(id, None)).ok();
         }
     }
 

@@ -118,6 +118,10 @@ impl Adapter for Reporter {
     fn handle_news(&mut self, names: PeerNames<'_>, news: &News) {
         let event = match *news {
             News::Lasting(ref incident) => return drop(self.store(names, incident, false)),
+            News::Withdrawn(start, is_of_closed_stream) => {
+                let id = (names.peer.to_owned(), start, is_of_closed_stream);
+                return self.records.iter().for_each(|it| it.withdraw(id.clone()));
+            }
             News::Incident(ref incident) => {
                 Event::Incident(self.store(names, incident, true).into())
             }

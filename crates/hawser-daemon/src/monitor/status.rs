@@ -426,9 +426,16 @@ impl StreamStatus {
         self.troubles.iter().copied().filter(move |&it| !is_quiet(it))
     }
 
-    /// Orders streams by their worst trouble, then the minor ones last, and then by their misses.
+    /// Whether a host and a desk have it for themselves. It is in nobody's file.
+    pub(super) fn is_of_switchboard(&self) -> bool {
+        self.name.starts_with("switchboard.")
+    }
+
+    /// Orders streams by their worst trouble, then the minor ones and the switchboard's last, and then by their misses.
     pub fn worst_first(&self, other: &Self) -> Ordering {
-        let worst = |it: &Self| (it.troubles.is_empty(), it.troubles.first().copied(), it.minor);
+        let worst = |it: &Self| {
+            (it.troubles.is_empty(), it.troubles.first().copied(), it.minor, it.is_of_switchboard())
+        };
         worst(self).cmp(&worst(other)).then(other.miss_ratio.total_cmp(&self.miss_ratio))
     }
 }

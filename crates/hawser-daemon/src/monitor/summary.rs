@@ -7,10 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::status::{PathState, PeerStatus, Service, Status, StreamStatus};
 use crate::diagnosis::Fault;
-use crate::switchboard::{DeskState, OwnCrane, Switchboard};
-
-/// The streams that a host and a desk have for themselves begin so. No application gets them.
-const OF_SWITCHBOARD: &str = "switchboard.";
+use crate::switchboard::{DeskState, Minute, OwnCrane, Switchboard};
 
 /// One host or desk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -99,7 +96,7 @@ impl Summary {
             draining,
             cranes: cranes.map(crane).collect(),
             desks,
-            own: own.map(|it| (it, Health::of(&endpoint.peers))),
+            own: own.map(|(it, minutes)| (it, Health::of(&endpoint.peers).with_misses(&minutes))),
         }
     }
 }
@@ -110,7 +107,7 @@ impl Health {
         let mut health = Self::default();
         for peer in peers {
             let is_used = !peer.is_unused() && !peer.standing_by;
-            let is_own = |it: &&StreamStatus| peer.of_desk && it.name.starts_with(OF_SWITCHBOARD);
+            let is_own = |it: &&StreamStatus| peer.of_desk && it.is_of_switchboard();
             peer.streams.iter().filter(|it| !is_own(it)).for_each(|it| health.add(it, is_used));
             let down = peer.paths.iter().filter(|it| {
                 is_used && peer.link_up && it.send.state.max(it.receive.state) >= PathState::Down
@@ -118,6 +115,19 @@ impl Health {
             health.paths_down.extend(down.map(|it| it.name.clone()));
         }
         health
+    }
+
+    /// A desk's streams outlast a change of cranes, so only its account knows what it has missed of this one.
+    fn with_misses(mut self, minutes: &[Minute]) -> Self {
+        self.troubles.retain(|it| it.fault != Fault::DeadlineMissed);
+        let broken = minutes.iter().filter(|it| it.period.breaks_the_promise());
+        self.troubles.extend(broken.map(|it| Trouble {
+            fault: Fault::DeadlineMissed,
+            stream: it.stream.clone(),
+            is_sent: it.direction == Direction::Send,
+        }));
+        let miss_ratio = minutes.iter().map(|it| it.period.miss_ratio()).fold(0.0, f64::max);
+        Self { miss_ratio, ..self }
     }
 
     fn add(&mut self, stream: &StreamStatus, is_used: bool) {

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::access::Access;
+use super::account::Word;
 use crate::diagnosis::Fault;
 
 const UNREADABLE: (Fault, &str) = (
@@ -24,14 +25,15 @@ pub(super) struct HostNote {
     pub access: Option<Access>,
     /// It wants a copy of what the desk gets directly. The number changes with each new watcher.
     pub copy: Option<u32>,
+    /// See [`Board::tell_lacked`](super::board::Board::tell_lacked).
+    pub lacked: Option<u64>,
 }
 
 /// From a desk.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct DeskNote {
     pub claim: Claim,
-    /// The crane that it has from any host, if it gets nothing of that.
-    pub unserved: Option<String>,
+    pub word: Word,
     /// It drives directly, from this [distance](hawser_control::DriveTerms::distance).
     pub distance_ns: Option<u64>,
     /// The host's last word on that. It is repeated until this agrees.

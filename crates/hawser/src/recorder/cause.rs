@@ -15,6 +15,8 @@ const MARGIN_MS: u64 = 300;
 const LATE: f64 = 0.9;
 /// The share of two steps' packets that a path must lose to count as failing. It is four times the promised 5%.
 const LOSSY: f64 = 0.2;
+/// Steps that lose a smaller share have single losses, which are no one gap.
+const DENSE: f64 = 0.25;
 /// A sender whose paths are cut keeps its rate for at least so long.
 const KEEPS_SENDING_MS: u64 = 100;
 /// The shares of those packets that the best path and the average one lack after a silence: at least, if they were
@@ -122,11 +124,23 @@ impl<'a> Evidence<'a> {
     }
 
     /// The longest time in which one direction's messages did not get through.
-    pub fn gap_ms(&self) -> u64 {
+    pub fn longest_gap_ms(&self) -> u64 {
+        self.without_messages_ms(DENSE)
+    }
+
+    /// The same, with all the losses of steps in a row as one gap, however many messages came between them.
+    fn gap_ms(&self) -> u64 {
+        self.without_messages_ms(0.0)
+    }
+
+    /// A step that has lost no more than this `share` ends a gap.
+    fn without_messages_ms(&self, share: f64) -> u64 {
         // Losses are reported in lumps, so their number counts as well as their times.
         let by_count = |lost: fn(&Step) -> u32, all: fn(&Step) -> u32| {
+            let ends = |it: &Step| f64::from(lost(it)) <= f64::from(all(it)) * share;
+            let most = self.steps().split_inclusive(ends).map(|run| sum(run, lost)).max();
             let steps = &self.trace.steps;
-            self.longest_run(lost) * sum(steps, |it| it.ms) / sum(steps, all).max(1)
+            most.unwrap_or(0) * sum(steps, |it| it.ms) / sum(steps, all).max(1)
         };
         let inwards =
             by_count(|it| it.lost.into(), |it| u32::from(it.lost) + u32::from(it.received));

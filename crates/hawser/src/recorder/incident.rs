@@ -4,14 +4,16 @@ use std::ops::Range;
 
 use hawser_proto::{Console, Contact, Time, TimeDelta, Vitals};
 
+use super::News;
 use super::cause::{Cause, Evidence};
 use super::meter::Seen;
 use super::period::Period;
 use super::step::{Trace, millis};
 use super::tape::Tape;
+use crate::stats::{Failures, Gap};
 
 /// An incident ends after so long with no trouble.
-const QUIET: TimeDelta = TimeDelta::from_millis(700);
+pub(super) const QUIET: TimeDelta = TimeDelta::from_millis(700);
 /// Losses that go on while the peer is heard are reported this often.
 const LONGEST: TimeDelta = TimeDelta::from_secs(10);
 /// An incident is told of once it has lasted so long, in case this process does not live to see its end.
@@ -23,7 +25,7 @@ const CUT_OFF: TimeDelta = TimeDelta::from_secs(1);
 /// A peer that is still heard after so long an outage has not caused that by its restart.
 const EARLIER_OUTAGE: TimeDelta = TimeDelta::from_secs(1);
 /// A connection whose streams are all left out is judged as if they had this deadline.
-const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
+pub(super) const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
 
 /// Losses or an outage, with under a second between any two parts.
 #[derive(Clone, Debug)]
@@ -34,7 +36,7 @@ pub struct Incident {
     pub gap_ms: u64,
     /// It is an outage that has not ended, so that time still grows.
     pub grows: bool,
-    /// It is of a stream that had no epoch or refused its messages. Any other gap meanwhile is an incident of its own.
+    /// It is of a drive, or of a stream that had no epoch or refused its messages. Any other gap meanwhile is an incident of its own.
     pub is_of_closed_stream: bool,
     /// Why.
     pub cause: Cause,
@@ -63,6 +65,11 @@ pub(super) struct Streams {
     /// Since when a stream has been down, for each [`Outage`](super::meter::Outage).
     pub down_since: [Option<Time>; 2],
     pub losing_since: Option<Time>,
+    /// The rest is as in each stream's [`Failures`], or for `is_unused` in all. There is none of that with no streams.
+    pub gap: Option<Gap>,
+    pub is_unused: Option<bool>,
+    pub is_passed_on: bool,
+    pub has_moved: bool,
 }
 
 /// An incident that is not over yet.
@@ -90,6 +97,14 @@ pub(super) struct Open {
 }
 
 impl Streams {
+    /// A stream that is hidden behind a direct drive leaves its connection in use.
+    pub fn add_failures(&mut self, failures: &Failures, is_hidden: bool) {
+        self.gap = self.gap.or(failures.gap);
+        self.is_unused = Some(self.is_unused != Some(false) && failures.is_unused && !is_hidden);
+        self.is_passed_on |= failures.is_passed_on;
+        self.has_moved |= failures.has_moved;
+    }
+
     pub fn add(&mut self, seen: &Seen) {
         self.sums[seen.direction as usize].add(&seen.period);
         if let Some((why, since)) = seen.outage {
@@ -141,6 +156,13 @@ impl Open {
         std::mem::replace(&mut self.told, news) != news
     }
 
+    /// Ends it with no incident of its own.
+    pub fn withdraw(&self, tell: &mut impl FnMut(News)) {
+        if self.told.is_some() {
+            tell(News::Withdrawn(self.times.start, self.is_of_closed_stream));
+        }
+    }
+
     /// There is no incident if the link stayed up and every message got through.
     pub fn is_gap(&self) -> bool {
         self.was_down || self.sums.iter().any(|it| it.missed() > 0)
@@ -189,7 +211,7 @@ impl Open {
             gap_ms: if self.is_of_closed_stream {
                 evidence.blocked_ms.max(1)
             } else {
-                evidence.gap_ms()
+                evidence.longest_gap_ms()
             },
             grows: self.out_for >= LASTING && times.end == now,
             is_of_closed_stream: self.is_of_closed_stream,

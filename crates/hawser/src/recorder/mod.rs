@@ -4,6 +4,7 @@
 //! connection costs next to nothing, and a call that comes late shows a stall of the thread.
 
 mod cause;
+mod drive;
 mod incident;
 mod meter;
 mod paths;
@@ -19,11 +20,11 @@ use hawser_proto::{
 };
 
 pub use self::cause::Cause;
+use self::drive::DriveGap;
 pub use self::incident::Incident;
-use self::incident::{LASTING, Open, Streams};
-pub use self::meter::Rank;
-pub(crate) use self::meter::StreamMeter;
-use self::meter::{Look, Outage, USUAL_START};
+use self::incident::{LASTING, NO_DEADLINE, Open, Streams};
+use self::meter::{BRIEF, Look, Outage, USUAL_START};
+pub use self::meter::{Rank, StreamMeter};
 pub use self::paths::PathChange;
 use self::paths::PathWatch;
 pub use self::period::Period;
@@ -33,7 +34,7 @@ use self::step::millis;
 pub use self::step::{Packets, PathStep, Step, Trace};
 use self::tape::Tape;
 use crate::Direction;
-use crate::stats::Failures;
+use crate::stats::{Failures, Gap};
 
 /// A step ends at the first visit after this time.
 const STEP: TimeDelta = TimeDelta::from_millis(50);
@@ -43,20 +44,24 @@ const STALL: TimeDelta = TimeDelta::from_millis(15);
 const UNANSWERED: TimeDelta = TimeDelta::from_millis(50);
 /// However long an incident is, so much of the time before it is kept.
 const LEAD_IN: TimeDelta = TimeDelta::from_secs(1);
+/// After a stall or a cut of its own, an end has heard within this time who has the crane.
+const CATCHES_UP: TimeDelta = TimeDelta::from_secs(2);
 
 /// What a recorder has to tell.
 #[derive(Clone, Debug)]
 pub enum News {
     /// The path with this index has changed.
     Path(usize, PathChange),
-    /// A gap goes on. Its `Incident` follows, with the same start.
+    /// A gap goes on. Its `Incident` follows, with the same start, unless it is withdrawn.
     Lasting(Box<Incident>),
+    /// The gap with this start and this [`Incident::is_of_closed_stream`] is a part of another, or was none.
+    Withdrawn(Time, bool),
     /// A gap is over, or its connection is.
     Incident(Box<Incident>),
 }
 
 /// One connection's recorder.
-pub(crate) struct Recorder {
+pub struct Recorder {
     opened: Time,
     visited: Time,
     /// When the last step ended, and the figures of that time.
@@ -76,20 +81,29 @@ pub(crate) struct Recorder {
     /// The end of the last incident of the first kind, and the last step at whose end the peer was not heard.
     told_until: Time,
     unheard_at: Time,
+    /// The gap of the drive that it carries, and the end of the last one.
+    drive: Option<Box<DriveGap>>,
+    drive_told_until: Time,
+    /// Its last step as a standby, and the last in which this end was stalled or cut off.
+    stood_by_at: Time,
+    away_at: Option<Time>,
     seconds: Seconds,
     /// How many it has told of.
     pub incidents: u64,
 }
 
 /// One stream, as a step finds it.
-pub(crate) struct Reading<'a> {
+#[allow(missing_docs, reason = "each is as the stream has it")]
+pub struct Reading<'a> {
     pub meter: &'a mut StreamMeter,
     pub vitals: StreamVitals<'a>,
     pub failures: Failures,
     pub is_closing: bool,
+    pub is_hidden: bool,
 }
 
 impl Recorder {
+    /// For a connection that is opened now, with so many paths.
     pub fn new(now: Time, paths: usize) -> Self {
         Self {
             opened: now,
@@ -105,15 +119,21 @@ impl Recorder {
             closed: None,
             told_until: now,
             unheard_at: now,
+            drive: None,
+            drive_told_until: Time::default(),
+            stood_by_at: now,
+            away_at: None,
             seconds: Seconds::default(),
             incidents: 0,
         }
     }
 
+    /// Since it was opened.
     pub fn seconds(&self) -> ServiceSeconds {
         self.seconds.total
     }
 
+    /// The time of the last visit.
     pub fn visited(&self) -> Time {
         self.visited
     }
@@ -129,7 +149,8 @@ impl Recorder {
     /// Takes in the last counters of a stream that has gone.
     pub fn part(&mut self, meter: &mut StreamMeter, counters: Counters<'_>, failures: &Failures) {
         let (now, vitals, stands_by) = (self.visited, &self.last, self.stands_by);
-        let look = Look { now, vitals, stands_by, stalled: TimeDelta::ZERO };
+        let (stalled, is_switched) = (TimeDelta::ZERO, vitals.is_switched);
+        let look = Look { now, vitals, stands_by, stalled, is_switched, was_away: self.was_away() };
         if let Some(seen) = meter.finish(&look, counters, failures) {
             self.parted.get_or_insert_default().add(&seen);
         }
@@ -139,6 +160,7 @@ impl Recorder {
     /// Ends the incidents that are open, since the connection ends. Call it after a last step.
     pub fn finish(&mut self, mut tell: impl FnMut(News)) {
         [self.open.take(), self.closed.take()].into_iter().for_each(|it| self.close(it, &mut tell));
+        self.close_drive(&mut tell);
     }
 
     /// Ends a step at the time of the last visit. The one before that was `away` ago.
@@ -153,6 +175,10 @@ impl Recorder {
         let (began, now, last) = (self.stepped, self.visited, self.last);
         let is_stall = away >= last.tick.max(vitals.tick) + STALL;
         let stalled = if is_stall { away } else { TimeDelta::ZERO };
+        if stalled >= BRIEF || vitals.is_cut_off {
+            self.away_at = Some(now);
+        }
+        let stood_by = self.stands_by;
         let mut streams = self.measure(&vitals, stalled, streams);
 
         let is_new_session = vitals.last_session_ended != last.last_session_ended;
@@ -181,9 +207,13 @@ impl Recorder {
 
         (self.stepped, self.last) = (now, vitals);
         let packets = self.follow_paths(now - began, is_new_session, paths, &mut tell);
+        self.follow_drive(&streams);
         self.follow_closed_streams(&mut streams, began, is_down || has_restarted, &mut tell);
         let is_refusing = streams.sums[Direction::Send as usize].refused > 0;
-        if step.has_losses() || is_down || is_unanswered || has_restarted || is_refusing {
+        let is_unused = streams.is_unused == Some(true);
+        if !is_unused
+            && (step.has_losses() || is_down || is_unanswered || has_restarted || is_refusing)
+        {
             let down_since = streams.down_since[Outage::NoPath as usize];
             let down_since = if self.has_met { down_since } else { Some(self.opened) };
             // An outage counts only once it has lasted, but then from its start.
@@ -204,9 +234,14 @@ impl Recorder {
             }
             self.open = Some(open);
         }
+        // Only the host that has the drive now knows how long its gap was.
+        let is_displaced = self.stands_by && !stood_by && streams.is_passed_on && self.was_away();
+        if is_displaced || streams.has_moved {
+            self.withdraw_all(&mut tell);
+        }
         if vitals.contact != Contact::Up && self.open.is_none() {
             self.tape = Tape::default();
-            return;
+            return self.review_drive(&mut tell);
         }
         if self.tape.is_empty() && !self.has_met {
             (step.ms, step.down_ms) = (millis(now - self.opened), millis(now - self.opened));
@@ -216,6 +251,71 @@ impl Recorder {
 
         let flows = vitals.contact == Contact::Up && !is_down && vitals.unanswered < UNANSWERED;
         self.open = self.open.take().and_then(|it| self.keep_open(it, flows, &mut tell));
+        self.review_drive(&mut tell);
+    }
+
+    fn was_away(&self) -> bool {
+        self.away_at.is_some_and(|it| self.visited - it < CATCHES_UP)
+    }
+
+    fn follow_drive(&mut self, streams: &Streams) {
+        let now = self.stepped;
+        let gap = streams.gap.map(|it| Gap { since: it.since.max(self.drive_told_until), ..it });
+        let is_long = |it: &Gap| it.until.is_none_or(|until| until - it.since >= LASTING);
+        let gap = gap.filter(|it| !self.stands_by && is_long(it));
+        if let (Some(Gap { since, .. }), None) = (gap, &self.drive) {
+            let cause = match streams.is_passed_on {
+                true if since <= self.stood_by_at => Cause::Handover,
+                true => Cause::Upstream,
+                false => Cause::Unknown,
+            };
+            let deadline = streams.deadline.unwrap_or(NO_DEADLINE);
+            self.drive = Some(DriveGap::new(since, deadline, self.last.controller, cause).into());
+        }
+        self.drive.iter_mut().for_each(|it| it.follow(now, gap));
+    }
+
+    /// Tells what is new of the drive's gap. An incident of the connection that began with it stands for it meanwhile.
+    fn review_drive(&mut self, tell: &mut impl FnMut(News)) {
+        let (now, Some(drive)) = (self.stepped, &mut self.drive) else { return };
+        let mut own = self.open.iter().chain(&self.closed);
+        if let Some(same) = own.find(|it| it.is_gap() && drive.began_with(it.times.start)) {
+            if drive.is_over(now) && same.times.end == now && same.out_for >= LASTING {
+                self.withdraw_drive(tell);
+            }
+        } else if drive.is_over(now) {
+            // The last losses of a gap are known only after it.
+            let is_shown =
+                |it: &mut Box<Open>| drive.is_shown_by(&it.explain(now, &self.last, &self.tape));
+            let last = self.open.take_if(is_shown);
+            self.close(last, tell);
+            self.close_drive(tell);
+        } else if drive.told.is_none() {
+            let incident = drive.explain(now, self.tape.trace());
+            drive.told = Some(incident.times.start);
+            tell(News::Lasting(incident.into()));
+        }
+    }
+
+    fn close_drive(&mut self, tell: &mut impl FnMut(News)) {
+        let Some(drive) = &self.drive else { return };
+        let incident = drive.explain(self.stepped, self.tape.trace());
+        self.withdraw_drive(tell);
+        self.incidents += 1;
+        tell(News::Incident(incident.into()));
+    }
+
+    fn withdraw_drive(&mut self, tell: &mut impl FnMut(News)) {
+        if let Some(drive) = self.drive.take() {
+            self.drive_told_until = drive.times.end;
+            drive.told.into_iter().for_each(|it| tell(News::Withdrawn(it, true)));
+        }
+    }
+
+    fn withdraw_all(&mut self, tell: &mut impl FnMut(News)) {
+        let all = [self.open.take(), self.closed.take()].into_iter().flatten();
+        all.for_each(|it| it.withdraw(tell));
+        self.withdraw_drive(tell);
     }
 
     /// Takes the step's refusals, unless they belong to an outage of the whole link.
@@ -290,14 +390,24 @@ impl Recorder {
             _ => link.down = now - self.stepped,
         }
         let ends_second = self.seconds.add(&link);
+        let is_brief = |it: &Open| now - it.times.start < BRIEF + self.last.rtt + STEP;
+        if self.stands_by {
+            self.stood_by_at = now;
+            self.open
+                .iter()
+                .filter(|it| is_brief(it))
+                .for_each(|_| self.seconds.count_as_standby());
+        }
 
         let changes_hands = self.last.contact == Contact::Up
             && self.last.controller.is_some_and(|it| vitals.controller != Some(it));
         let is_releasing = vitals.has_released && contact == Contact::Up;
         let stands_by = self.stands_by || changes_hands || is_releasing;
-        let look = Look { now, vitals, stands_by, stalled };
+        let is_switched = vitals.is_switched || self.last.is_switched;
+        let look = Look { now, vitals, stands_by, stalled, is_switched, was_away: self.was_away() };
         let mut streams = self.parted.take().map_or_else(Streams::default, |it| *it);
-        for Reading { meter, vitals, failures, is_closing } in readings {
+        for Reading { meter, vitals, failures, is_closing, is_hidden } in readings {
+            streams.add_failures(&failures, is_hidden);
             if let Some(seen) = meter.step(&look, &vitals, &failures, is_closing) {
                 streams.add(&seen);
                 streams.deadline = streams.deadline.into_iter().chain([vitals.deadline]).min();
@@ -336,11 +446,16 @@ impl Recorder {
 
     fn close(&mut self, open: Option<Box<Open>>, tell: &mut impl FnMut(News)) {
         if let Some(open) = open.filter(|it| it.is_gap()) {
-            self.incidents += 1;
             if !open.is_of_closed_stream {
                 self.told_until = open.times.end;
             }
-            tell(News::Incident(open.explain(self.stepped, &self.last, &self.tape).into()));
+            let incident = open.explain(self.stepped, &self.last, &self.tape);
+            if let Some(drive) = self.drive.as_mut().filter(|it| it.is_shown_by(&incident)) {
+                drive.add(incident);
+                return open.withdraw(tell);
+            }
+            self.incidents += 1;
+            tell(News::Incident(incident.into()));
         }
     }
 }

@@ -54,6 +54,8 @@ period! {
     desk_unserved,
     /// The same for a desk that may only watch.
     watcher_unserved,
+    /// For how long its drive lacked messages while it was up, by the `gap` and the `lacked` of its failures.
+    lacked,
     ;
     counts:
     /// Messages that a sender has numbered.
@@ -101,16 +103,17 @@ impl Period {
         self.lost.saturating_add(self.undelivered).saturating_add(self.refused)
     }
 
-    /// The share of its messages that were missed, or of its time down or with its desk unserved if that is greater.
+    /// The share of its messages that were missed, or of its time with no service if that is greater.
     pub fn miss_ratio(&self) -> f64 {
-        share(self.missed(), self.settled()).max(self.share_of_time(self.desk_unserved))
+        let of_time = self.share_of_time(self.desk_unserved.max(self.lacked));
+        share(self.missed(), self.settled()).max(of_time)
     }
 
     /// Whether that share is more than the promise allows, without what TCP transfers have caused themselves.
     pub fn breaks_the_promise(&self) -> bool {
         let (excused, among) = self.excuse();
         self.missed() as f64 - excused > among * ALLOWED_MISS
-            || self.share_of_time(TimeDelta::ZERO) > ALLOWED_MISS
+            || self.share_of_time(self.lacked) > ALLOWED_MISS
     }
 
     pub(super) fn quality(&self) -> Quality {
@@ -121,8 +124,8 @@ impl Period {
             _ => self.losing,
         };
         let flawed = self.down + self.desk_unserved + self.watcher_unserved;
-        if (self.down + self.stalled.max(losing).max(self.desk_unserved)) * 2 > self.up + self.down
-        {
+        let unserved = self.stalled.max(losing).max(self.desk_unserved).max(self.lacked);
+        if (self.down + unserved) * 2 > self.up + self.down {
             Quality::Unavailable
         } else if is_broken || flawed > TimeDelta::ZERO || self.doubtful > 0 {
             Quality::Bad
@@ -131,7 +134,8 @@ impl Period {
         }
     }
 
-    pub(super) fn taken(&self) -> u64 {
+    /// The messages that have reached their application in time.
+    pub fn taken(&self) -> u64 {
         self.arrived.saturating_sub(self.undelivered).saturating_sub(self.unchecked)
     }
 

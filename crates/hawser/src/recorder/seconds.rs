@@ -36,6 +36,11 @@ impl Seconds {
         self.link.up + self.link.down >= SECOND
     }
 
+    /// The link's time down in this second was a hand-over that this end had not heard of yet.
+    pub fn count_as_standby(&mut self) {
+        self.total.standby += std::mem::take(&mut self.link.down).as_secs_f64();
+    }
+
     pub fn add_stream(&mut self, quality: Option<Quality>) {
         self.worst = self.worst.max(quality.unwrap_or_default());
     }

@@ -34,6 +34,8 @@ struct Account {
     right: Cause,
     has_losses: bool,
     incident: Option<Incident>,
+    /// The incident's line in the store, unless it has the right cause. That has the steps which its cause was drawn from.
+    stored: Option<String>,
 }
 
 /// Plays a fault at `end`, or in the direction from it. Returns the right cause at that end and at the other.
@@ -116,7 +118,9 @@ fn accounts_at_a_site(seed: u64) -> Vec<Account> {
                     .then_some(*it)
             });
             let incident = then.max_by_key(|it| it.gap_ms);
-            accounts.push(Account { fault, ms, right, has_losses, incident });
+            let wrong = incident.as_ref().filter(|it| it.cause != right);
+            let stored = wrong.and_then(|it| site.stored(end, &it.began));
+            accounts.push(Account { fault, ms, right, has_losses, incident, stored });
         }
     }
     accounts
@@ -143,7 +147,9 @@ fn most_random_faults_get_the_right_cause_and_hardly_any_a_wrong_one() {
             None => 3,
         };
         if column > 0 {
-            println!("{account:?}");
+            let Account { fault, ms, right, incident, stored, .. } = account;
+            let told = stored.clone().unwrap_or_else(|| format!("{incident:?}"));
+            println!("{fault:?} for {ms} ms, {right:?}: {told}");
         }
         table.entry(account.fault).or_default()[column] += 1;
         total[column] += 1;

@@ -89,6 +89,14 @@ impl Site {
             Some(fixture.start_logging(&format!("endpoint {name}.toml"), &format!("{name}.log")));
     }
 
+    /// The line that an end has stored for the incident that began then.
+    pub fn stored(&self, end: usize, began: &str) -> Option<String> {
+        let store = self.quickstart.fixture.path(&format!("{}.state/incidents", ENDS[end]));
+        let files = std::fs::read_dir(store).ok()?.flatten();
+        let text = String::from_iter(files.flat_map(|it| std::fs::read_to_string(it.path())));
+        text.lines().find(|it| it.contains(began)).map(Into::into)
+    }
+
     /// The log of all of an end's lives.
     pub fn lines(&self, end: usize) -> Vec<Line> {
         let text = self.quickstart.fixture.read(&format!("{}.log", ENDS[end]));

@@ -1,5 +1,7 @@
 //! What the status and the metrics say of cranes that have desks, in a port with two hosts.
 
+mod drives;
+
 use std::net::UdpSocket;
 use std::thread;
 use std::time::Duration;
@@ -74,10 +76,12 @@ impl Port {
         let (relay, crane) = (fixture.start("relay fleet/relays/a-1.toml"), |it| {
             start(format!("cranes/crane-000{it}"))
         });
+        let second_centre = if inventory.contains("south") { "south" } else { "north" };
         let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
         let port = Self {
             others: [relay, crane(1), crane(2)],
-            hosts: [1, 2].map(|it| start(format!("centres/north/north-{it}"))),
+            hosts: [(1, "north"), (2, second_centre)]
+                .map(|(it, centre)| start(format!("centres/{centre}/north-{it}"))),
             desks: [1, 2].map(|it| start(format!("desks/desk-000{it}"))),
             player: Some(application("127.0.0.1:7410")),
             camera: Some(Background::repeat(move || {

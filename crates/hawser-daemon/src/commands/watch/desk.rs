@@ -119,17 +119,21 @@ impl Args {
             target.assign(desk, cranes, assign).with_context(|| target.to_string()).transpose()
         };
         // A host lists only the cranes that it is a console of. One that calls the host may be at any other.
-        let (mut errors, mut others) = (Vec::new(), Vec::new());
+        let (mut errors, mut others, mut is_known) = (Vec::new(), Vec::new(), false);
         let state = self.hosts(Some(&wanted), &mut errors)?.find_map(|host| {
             if wanted.is_controlled_by(&host) {
                 return ask(host);
             }
             let is_listed = host.cranes.names.iter().any(|it| wanted.name_at(&host) == Some(&it.0));
+            is_known |= is_listed;
             others.extend((!is_listed).then_some(host));
             None
         });
         let state = state.or_else(|| others.into_iter().find_map(ask));
         errors.push(format!("no host that answers has both desk `{desk}` and crane `{crane}`"));
+        let remedy =
+            format!("if crane `{crane}` is released, or waits for a take, run `hawser take` first");
+        errors.extend(is_known.then_some(remedy));
         print(&state.with_context(|| errors.join("\n"))??)
     }
 
@@ -175,7 +179,14 @@ impl Args {
         let mut errors = Vec::new();
         let mut desks = Vec::from_iter(self.hosts(None, &mut errors)?.flat_map(|it| it.desks));
         desks.sort_by_key(|it| {
-            (it.name.clone(), it.crane.is_none(), it.unconfirmed, it.waiting, !it.connected)
+            (
+                it.name.clone(),
+                it.crane.is_none(),
+                it.elsewhere,
+                it.unconfirmed,
+                it.waiting,
+                !it.connected,
+            )
         });
         desks.dedup_by(|later, first| {
             later.name == first.name
@@ -288,7 +299,18 @@ fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Opt
 }
 
 fn print(
-    DeskState { name, connected, unconfirmed, crane, waiting, mode, direct, operator, .. }: &DeskState,
+    DeskState {
+        name,
+        connected,
+        unconfirmed,
+        crane,
+        elsewhere,
+        waiting,
+        mode,
+        direct,
+        operator,
+        ..
+    }: &DeskState,
 ) -> anyhow::Result<()> {
     let verb = match (mode, unconfirmed) {
         (Some(Mode::Control), _) if *waiting => "waits to control",
@@ -298,7 +320,8 @@ fn print(
         (_, false) => "watches",
         (_, true) => "may be watching",
     };
-    let has = crane.as_ref().map_or("has no crane".into(), |crane| format!("{verb} {crane}"));
+    let none = if *elsewhere { "has a crane at another host" } else { "has no crane" };
+    let has = crane.as_ref().map_or(none.into(), |crane| format!("{verb} {crane}"));
     let has = if *direct { has + " directly" } else { has };
     let operator = operator.as_ref().map(|it| format!(" for {it:?}")).unwrap_or_default();
     Ok(outln!("{name} {has}{operator}{}", if *connected { "" } else { ", and is not heard" })?)

@@ -138,7 +138,14 @@ fn troubles(
     let is_down = !up && !connection.standing_by;
     // While an outage lasts, its time is that trouble alone.
     let is_outage = is_down && !stream.failures.is_unused;
-    let minute = if is_outage { &Period { down: TimeDelta::ZERO, ..*minute } } else { minute };
+    // A crane that is released is meant to send nothing.
+    let is_released = connection.standing_by && connection.controller.is_none();
+    let is_unserved = !is_down && !is_released && stream.failures.unserved.is_some();
+    let minute = Period {
+        down: if is_outage { TimeDelta::ZERO } else { minute.down },
+        lacked: if is_outage || is_unserved { TimeDelta::ZERO } else { minute.lacked },
+        ..*minute
+    };
     let at_gateway = stream.failures.icmp_error.map(|error| icmp_cause(error).0);
     let faults = [
         (Fault::Unmatched, unmatched),
@@ -146,7 +153,7 @@ fn troubles(
         (Fault::Silent, stream.failures.is_silent),
         (Fault::NoListener, at_gateway == Some(Fault::NoListener)),
         (Fault::GatewayUnreachable, at_gateway == Some(Fault::GatewayUnreachable)),
-        (Fault::DeskGetsNothing, !is_down && stream.failures.unserved.is_some()),
+        (Fault::DeskGetsNothing, is_unserved),
         (Fault::DeadlineMissed, minute.breaks_the_promise()),
         (Fault::OverTarget, up && over_target),
         (Fault::Exposed, up && !survives_a_cut && !peer.is_of_desk_in_room()),

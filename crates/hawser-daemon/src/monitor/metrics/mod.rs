@@ -166,7 +166,21 @@ impl Page<'_> {
             }
         }
         for stream in &peer.streams {
-            Page { prefix: "hawser_stream_", ..self.with("stream", &stream.name) }.stream(stream);
+            let mut page = Page { prefix: "hawser_stream_", ..self.with("stream", &stream.name) };
+            page.stream(stream);
+            // An alert names the streams of the operator's file, if one of those has the trouble too.
+            let named = || peer.streams.iter().filter(|it| !it.is_of_switchboard());
+            let is_named =
+                |trouble: Fault| named().flat_map(StreamStatus::alerts).any(|it| it == trouble);
+            for trouble in
+                stream.troubles.iter().filter(|&&it| !(stream.is_of_switchboard() && is_named(it)))
+            {
+                page.with("trouble", trouble.name()).put(
+                    "trouble",
+                    "1 for each trouble that it has.",
+                    1_u64,
+                );
+            }
         }
     }
 
@@ -182,13 +196,6 @@ impl Page<'_> {
         self.maybe("largest_burst_bytes", help, stream.largest_burst);
         let help = "At a sender, the share of the last second's messages that the receiver missed.";
         self.maybe("receiver_miss_ratio", help, stream.receiver_miss_ratio);
-        for trouble in &stream.troubles {
-            self.with("trouble", trouble.name()).put(
-                "trouble",
-                "1 for each trouble that it has.",
-                1_u64,
-            );
-        }
     }
 
     fn counters(&mut self, kind: Kind, samples: &[Sample]) {

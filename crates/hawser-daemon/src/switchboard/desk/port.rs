@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 
-use hawser::config::StreamSettings;
+use hawser::config::{Rtp, StreamSettings};
 use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
 use hawser_proto::{
     Checked, ConnectionEvent, Correction, Count, Epoch, Event, NameHash, Seq, Time,
 };
 
+use super::super::account::Sight;
 use super::blame::Blame;
 use super::count::Ended;
+use crate::diagnosis::{Fault, icmp_cause};
 
 pub(super) struct Port {
     /// Those of the stream that has opened it.
@@ -27,6 +29,8 @@ pub(super) struct Port {
     pub empty_at: Option<Time>,
     /// When its application was last given a message.
     pub heard_at: Time,
+    /// Its application was last told that the link is up.
+    says_up: bool,
     pub blame: Blame,
     pub ended: Ended,
 }
@@ -67,6 +71,7 @@ impl Port {
             shown: None,
             empty_at: None,
             heard_at: Time::default(),
+            says_up: false,
             blame: Blame::new(stream),
             ended: Ended::default(),
         }
@@ -79,6 +84,29 @@ impl Port {
     /// Whether it has one of the crane's streams that a watcher gets too.
     pub fn is_for_watchers(&self) -> bool {
         self.settings.direction == Direction::Receive && self.settings.desk_tunnel.is_none()
+    }
+
+    /// There is none unless it brings one of the crane's streams to a player.
+    pub fn sight(&self, gateways: &impl Adapter) -> Option<Sight<'_>> {
+        let StreamSettings { ref name, deadline, rtp, silent_after, .. } = self.settings;
+        (self.is_for_watchers() && rtp != Some(Rtp::Control)).then(|| {
+            let failures = gateways.failures(self.key);
+            let fault = match self.shown.as_ref().is_some_and(|it| !it.is_down) {
+                false => Some(Fault::Down),
+                true if failures.is_silent => Some(Fault::Silent),
+                true => failures.icmp_error.map(|it| icmp_cause(it).0),
+            };
+            let (is_open, heard_at) = (self.shown.is_some(), silent_after.map(|_| self.heard_at));
+            Sight { name, deadline, is_open, fault, heard_at, is_idle: true }
+        })
+    }
+
+    /// Call it while the desk waits for a host. No epoch could tell its application so.
+    pub fn tell_link_down(&mut self, gateways: &mut impl Adapter) {
+        if self.shown.is_none() && std::mem::take(&mut self.says_up) {
+            gateways.handle_event(self.key, Event::Connection(ConnectionEvent::LinkDown));
+            gateways.flush();
+        }
     }
 
     pub fn has(&self, stream: StreamKey) -> bool {
@@ -130,6 +158,7 @@ impl Port {
         if let Event::Connection(it @ (ConnectionEvent::LinkDown | ConnectionEvent::LinkUp)) = event
         {
             shown.is_down = it == ConnectionEvent::LinkDown;
+            self.says_up = !shown.is_down;
         }
         match &mut event {
             Event::Delivered(messages) => {

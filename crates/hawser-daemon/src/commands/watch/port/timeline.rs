@@ -278,6 +278,7 @@ fn black_times(said: &[Said]) -> Vec<Happening> {
                 let text = match cause {
                     Fault::Down => "no picture: nothing arrives",
                     Fault::Silent => "no picture: a camera is silent",
+                    Fault::DeadlineMissed => "no picture: its messages miss their deadline",
                     _ => "no picture: it does not reach the player",
                 };
                 all.push(Happening { length: Length::Open, ..it.tell(text) });

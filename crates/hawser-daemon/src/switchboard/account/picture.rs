@@ -2,12 +2,9 @@
 //!
 //! They are measured at the ports, so they are the operator's on either route, whichever connection has failed.
 
-use hawser::config::Rtp;
-use hawser::runtime::Adapter;
 use hawser_proto::{Time, TimeDelta};
 
-use super::port::Port;
-use crate::diagnosis::{Fault, icmp_cause};
+use crate::diagnosis::Fault;
 use crate::log::{Event, wall_time};
 
 /// A shorter time is not logged. An assignment or a drain takes less.
@@ -28,30 +25,16 @@ struct Black {
 
 /// One of the ports that bring a crane's streams.
 #[derive(Clone, Copy)]
-pub(super) struct Sight {
+pub(in super::super) struct Sight<'a> {
+    pub name: &'a str,
+    pub deadline: TimeDelta,
     /// It shows an epoch of the crane.
-    is_open: bool,
-    fault: Option<Fault>,
+    pub is_open: bool,
+    pub fault: Option<Fault>,
     /// When its last message came, if it should never be idle.
-    heard_at: Option<Time>,
-}
-
-impl Sight {
-    pub fn of_all(ports: &[Port], gateways: &impl Adapter) -> Vec<Self> {
-        let is_for_player =
-            |it: &&Port| it.is_for_watchers() && it.settings.rtp != Some(Rtp::Control);
-        let sight = |port: &Port| {
-            let failures = gateways.failures(port.key);
-            let fault = match port.shown.as_ref().is_some_and(|it| !it.is_down) {
-                false => Some(Fault::Down),
-                true if failures.is_silent => Some(Fault::Silent),
-                true => failures.icmp_error.map(|it| icmp_cause(it).0),
-            };
-            let heard_at = port.settings.silent_after.map(|_| port.heard_at);
-            Self { is_open: port.shown.is_some(), fault, heard_at }
-        };
-        ports.iter().filter(is_for_player).map(sight).collect()
-    }
+    pub heard_at: Option<Time>,
+    /// It has handed nothing over lately.
+    pub is_idle: bool,
 }
 
 impl Picture {
@@ -60,12 +43,12 @@ impl Picture {
         self.black.as_ref().map(|it| it.cause)
     }
 
-    /// Call it often, with the desk's crane.
+    /// Call it often, with the desk's crane. A time that begins now did so at `began`, unless a camera shows otherwise.
     pub fn update(
         &mut self,
         now: Time,
         crane: Option<&str>,
-        ports: &[Sight],
+        (ports, began): (&[Sight<'_>], Time),
         mut log: impl FnMut(Event),
     ) {
         if crane != self.crane.as_ref().map(|it| &*it.0) {
@@ -79,7 +62,8 @@ impl Picture {
             (Some(cause), None) => {
                 // A port of a camera that this crane lacks has had nothing since the assignment.
                 let last = cameras().map(|it| it.1).filter(|it| it >= assigned_at).min();
-                let began = last.or(cameras().next().map(|_| *assigned_at)).unwrap_or(now);
+                let of_cameras = last.or(cameras().next().map(|_| *assigned_at));
+                let began = of_cameras.unwrap_or(now).min(began).max(*assigned_at);
                 self.black = Some(Black { began, cause, is_logged: false });
             }
             // A new epoch is no picture yet.
@@ -113,11 +97,11 @@ impl Black {
 }
 
 /// There is one if no stream reaches its application, or if one that is open and should never be idle does not.
-fn fault_of(ports: &[Sight]) -> Option<Fault> {
-    let all_fail = ports.iter().all(|it| it.fault.is_some());
-    let counts = |it: &&Sight| all_fail || it.fault == Some(Fault::Silent);
-    let open = ports.iter().filter(counts).filter(|it| it.is_open).filter_map(|it| it.fault).min();
-    open.or((all_fail && !ports.is_empty()).then_some(Fault::Down))
+fn fault_of(ports: &[Sight<'_>]) -> Option<Fault> {
+    let open = || ports.iter().filter(|it| it.is_open);
+    let none_works = open().all(|it| it.fault.is_some() || it.is_idle);
+    let faults = open().filter_map(|it| it.fault).filter(|&it| none_works || it == Fault::Silent);
+    faults.min().or((open().next().is_none() && !ports.is_empty()).then_some(Fault::Down))
 }
 
 #[cfg(test)]
@@ -128,14 +112,20 @@ mod tests {
     /// first one's fault, and whether it has had a message.
     fn gaps(state: impl Fn(u64) -> (Option<Fault>, bool)) -> Vec<(Fault, u64)> {
         let at = |ms| Time::default() + TimeDelta::from_millis(1_000 + ms);
-        let lacked =
-            Sight { is_open: false, fault: Some(Fault::Down), heard_at: Some(at(0) - LOGGED_FROM) };
+        let lacked = Sight {
+            name: "",
+            deadline: TimeDelta::ZERO,
+            is_idle: false,
+            is_open: false,
+            fault: Some(Fault::Down),
+            heard_at: Some(at(0) - LOGGED_FROM),
+        };
         let (mut picture, mut camera, mut lines) = (Picture::default(), lacked, Vec::new());
         for ms in (0..4_000).step_by(50) {
             let (fault, is_heard) = state(ms);
             let heard_at = if is_heard { Some(at(ms)) } else { camera.heard_at };
-            camera = Sight { is_open: true, fault, heard_at };
-            picture.update(at(ms), Some("crane"), &[camera, lacked], |it| lines.push(it));
+            camera = Sight { is_open: true, fault, heard_at, ..lacked };
+            picture.update(at(ms), Some("crane"), (&[camera, lacked], at(ms)), |it| lines.push(it));
         }
         let gap = |pair: &[Event]| match pair {
             [Event::Black { cause, .. }, Event::BlackEnded { gap_ms, .. }] => (*cause, *gap_ms),
