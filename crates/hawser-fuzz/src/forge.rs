@@ -29,6 +29,7 @@ pub mod frame {
     pub const CLOSE: u8 = 13;
     pub const INVITE: u8 = 15;
     pub const CONTROL_PROOF: u8 = 16;
+    pub const MISSING: u8 = 25;
 }
 
 /// More than any MTU allows.

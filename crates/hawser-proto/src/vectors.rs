@@ -239,6 +239,10 @@ fn the_responders_frames() {
     ];
     assert_frames("accounting-frames", &control, &frames);
 
+    let runs = [70..370, 372..373].map(|it| FIRST_NUMBER + it.start..FIRST_NUMBER + it.end);
+    let frames = [StreamFrame::Missing { number: STREAM, runs: runs.into() }];
+    assert_frames("missing-frames", &control, &frames);
+
     let token: Token = BASE64.encode(vector("token")).parse().unwrap();
     let proof = ControlProof::new(&token.key, 0x2222_2222_2222_2222, 300, CONSOLE);
     let handover = HandoverFrames { proof: Some((PATH, proof)), ..Default::default() };

@@ -121,6 +121,11 @@ impl HostilePeer {
                 let tally = tally.map(|it| (VARINT, it));
                 let tally = Vec::from_iter(tally.into_iter().chain(counts));
                 frames.extend(forge::frame(&mut Tape(&[]), frame::TALLY, &tally));
+                let missing = [number, lost].into_iter().chain(rises.iter().copied());
+                let missing = Vec::from_iter(missing.map(|it| (VARINT, it)));
+                if missing.len() % 2 == 1 {
+                    frames.extend(forge::frame(&mut Tape(&[]), frame::MISSING, &missing));
+                }
                 if is_paused {
                     frames.extend(forge::frame(tape, frame::PAUSE, &[(VARINT, number)]));
                 }

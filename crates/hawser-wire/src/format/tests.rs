@@ -109,6 +109,10 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             key: Some(crate::PublicKey([4; 32])),
         })),
         StreamFrame::Onward { number, time: TICK },
+        StreamFrame::Missing {
+            number,
+            runs: vec![FIRST_NUMBER..FIRST_NUMBER + 300, FIRST_NUMBER + 301..FIRST_NUMBER + 302],
+        },
         StreamFrame::Count {
             number,
             counted: crate::Counted::Elsewhere(crate::Count { run: 9, before: 300 }),
@@ -206,8 +210,8 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the 25 frames.
-    assert_eq!(readable.len(), 26);
+    // The fixed fields alone, and then one more for each of the 26 frames.
+    assert_eq!(readable.len(), 27);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 
