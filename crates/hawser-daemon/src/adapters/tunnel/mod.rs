@@ -10,6 +10,7 @@
 mod adapter;
 mod carrier;
 mod desks;
+mod fan_out;
 mod fast_open;
 mod flows;
 mod guard;
