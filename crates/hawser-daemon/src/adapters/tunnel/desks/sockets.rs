@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use hawser_io::HostSocket;
+use hawser_io::{HostSocket, ends_before_nat};
 use hawser_proto::Time;
 use nix::net::if_::if_nametoindex;
 
@@ -71,9 +71,13 @@ impl Sockets {
         let port = source.port();
         if self.old.is_none() || !datagram.is_unforwarded() {
             let (last_at, is_old) = self.unseen.entry(port).or_default();
-            *is_old &= sent_at - std::mem::replace(last_at, sent_at) < LINGER;
-            if *is_old {
-                return Age::Old;
+            *is_old &= sent_at - *last_at < LINGER;
+            // Another hop limit only suggests a NAT. So the kernel is asked before that costs a socket its answers.
+            if !(*is_old && self.old.is_some() && is_of_this_host(datagram)) {
+                *last_at = sent_at;
+                if *is_old {
+                    return Age::Old;
+                }
             }
         }
         let Some(old) = self.old.as_mut().and_then(|it| it.get_mut(&port)) else { return Age::New };
@@ -89,4 +93,10 @@ impl Sockets {
         }
         if matches!(*old, Old::Closed(at) if at <= sent_at) { Age::New } else { Age::InDoubt }
     }
+}
+
+/// Whether this host has a socket with the datagram's addresses, and its NAT has not given those to another.
+fn is_of_this_host(&Segment { ends: ends @ [source, destination], .. }: &Segment<'_>) -> bool {
+    HostSocket::receiving(destination, source).is_ok()
+        && ends_before_nat(ends).is_ok_and(|before| before == ends)
 }

@@ -1,9 +1,10 @@
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 
 use etherparse::PacketBuilder;
 use hawser::config::{DeskTunnelEntry, from_toml};
 
 use super::super::flows::{LINGER, MOST};
+use super::sockets::{Age, Sockets};
 use super::*;
 
 const TABLE: &str = "crane_address = '10.89.0.254/24'
@@ -135,4 +136,22 @@ fn no_bytes_cause_a_panic_and_a_refused_packet_is_unchanged() {
             }
         }
     }
+}
+
+/// Its packets have another hop limit than Linux's usual one, like those that have passed a NAT.
+#[test]
+fn a_new_socket_of_this_host_passes_at_an_old_port_whatever_its_hop_limit() {
+    hawser_testkit::isolate();
+    let mut sockets = Sockets::default();
+    sockets.begin(Sockets::open_now());
+    let SocketAddr::V4(address) = hawser_testkit::reserve_address() else { unreachable!() };
+    let packet = packet(false, address, CALLED, b"hoist");
+    let follow = |it: &mut Sockets| it.follow(&Segment::parse_plain(&packet).unwrap(), now());
+    let old = UdpSocket::bind(address).unwrap();
+    assert!(follow(&mut sockets) == Age::New);
+    sockets.begin(Sockets::open_now());
+    assert!(follow(&mut sockets) == Age::Old);
+    drop(old);
+    let _new = UdpSocket::bind(address).unwrap();
+    hawser_testkit::eventually("it passes", || follow(&mut sockets) == Age::New);
 }
