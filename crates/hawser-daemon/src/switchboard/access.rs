@@ -96,6 +96,24 @@ impl Access {
         Self { key: key.map(PrivateKey::reveal), ..self.clone() }
     }
 
+    /// A host whose clock is days behind gives tokens that have expired, or soon will. So if this desk's clock, which says
+    /// `unix_ms`, agrees that they are old, it keeps the later ones that it `had` for the same pools.
+    pub fn keep_later_tokens(&mut self, had: &Self, unix_ms: u64) {
+        let read = |path: &Path| {
+            let token: Token = path.token.as_ref()?.parse().ok()?;
+            Some((token.pool_key, token.claims().desk()?.issued_ms))
+        };
+        let old_before = unix_ms.saturating_sub(DeskClaim::LIFETIME * 1_000 / 2);
+        for (path, had) in self.paths.iter_mut().zip(&had.paths) {
+            if let (Some((pool, issued_ms)), Some((had_pool, had_ms))) = (read(path), read(had))
+                && pool == had_pool
+                && issued_ms < had_ms.min(old_before)
+            {
+                path.token.clone_from(&had.token);
+            }
+        }
+    }
+
     /// The desk's end of the connection, with no streams. `host` is any of its peers.
     pub fn settings(&self, own: &DriveSettings, host: &PeerSettings) -> Option<PeerSettings> {
         let key: PrivateKey = self.key.as_ref()?.parse().ok()?;
@@ -132,7 +150,40 @@ impl Access {
 
 #[cfg(test)]
 mod tests {
+    use hawser_proto::{PoolSecret, TokenClaims};
+
     use super::*;
+
+    #[test]
+    fn a_desk_keeps_its_tokens_only_if_the_new_ones_are_earlier_and_old_by_its_own_clock() {
+        const HOUR: u64 = 3_600_000;
+        let access = |pool: u8, hour: u64| {
+            let rate = Rate(1_000_000);
+            let claims = TokenClaims::new(ConnectionId(1), Role::Initiator, rate, u64::MAX);
+            let token = PoolSecret::from_bytes([pool; 32]).issue(claims);
+            let (name, token_text, min_delays_ns, metered) = Default::default();
+            let path = Path {
+                name,
+                token: token_text,
+                rate: rate.0,
+                is_rate_assumed: false,
+                mtu: 1_400,
+                min_delays_ns,
+                metered,
+            };
+            let desk =
+                DeskClaim { connection: ConnectionId(2), version: 0, issued_ms: hour * HOUR };
+            let key = PrivateKey::from_bytes([1; 32]).public();
+            CranePaths { id: 1, paths: vec![(path, Some(token))] }.access(7, key, desk).unwrap()
+        };
+        let keeps = |(had, pool, new)| {
+            let mut new = access(pool, new);
+            new.keep_later_tokens(&access(1, had), 100 * HOUR);
+            new == access(1, had)
+        };
+        let cases = [(99, 1, 28), (99, 2, 28), (99, 1, 98), (200, 1, 100), (20, 1, 28)];
+        assert_eq!(cases.map(keeps), [true, false, false, false, false]);
+    }
 
     #[test]
     fn tokens_get_a_new_date_each_hour_for_each_grant_and_when_the_clock_is_set_back() {

@@ -131,6 +131,8 @@ impl OwnDrive {
     pub fn set_access(&mut self, mut access: Access) {
         if self.drive.is_some_and(|it| it.grant == access.grant) {
             access.key = self.access.as_ref().and_then(|it| it.key.clone()).or(access.key);
+            let unix_ms = hawser::runtime::clock::unix_time().as_millis() as u64;
+            self.access.iter().for_each(|had| access.keep_later_tokens(had, unix_ms));
             self.has_news |= self.access.as_ref() != Some(&access);
             self.access = Some(access);
         }
