@@ -16,6 +16,7 @@ use crate::{errln, outln};
 
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
+const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// The exit code if only cranes that are not heard are left. Some may be switched off, so a script may accept it.
 pub(super) const SOME_UNHEARD: u8 = 3;
 const UNDONE: &str = "somebody has undone the draining";
@@ -39,9 +40,9 @@ pub struct Args {
     /// Have it take connections again
     #[arg(long)]
     undo: bool,
-    /// How long to wait for the last one to leave
-    #[arg(long, default_value = "30s", value_parser = crate::commands::values::duration, conflicts_with = "undo")]
-    wait: Duration,
+    /// How long to wait for the last one to leave; by default, until none has left for 30 s
+    #[arg(long, value_parser = crate::commands::values::duration, conflicts_with = "undo")]
+    wait: Option<Duration>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -61,7 +62,7 @@ pub fn run(Args { relay, console, pid, undo, wait, remote }: Args) -> anyhow::Re
     }
 }
 
-fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<ExitCode> {
+fn drain_console(target: &Target, undo: bool, wait: Option<Duration>) -> anyhow::Result<ExitCode> {
     if undo {
         target.set_draining(false)?;
         outln!("{target} keeps its cranes, and takes others over again")?;
@@ -70,7 +71,7 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
     let Cranes { controlled, unheard, .. } = target.cranes()?;
     let mut left = BTreeSet::from_iter(controlled.into_iter().chain(unheard));
     target.set_draining(true)?;
-    let started = Instant::now();
+    let mut patience = Patience::new(Instant::now(), wait);
     loop {
         let Cranes { names, controlled, unheard, draining, .. } = target.cranes()?;
         ensure!(draining != Some(false), UNDONE);
@@ -81,7 +82,7 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
         left.extend(controlled.iter().chain(&unheard).cloned());
         match &controlled[..] {
             [] if unheard.is_empty() => break,
-            _ if started.elapsed() < wait => thread::sleep(ASK_EVERY),
+            _ if patience.lasts(Instant::now(), controlled.len()) => thread::sleep(ASK_EVERY),
             [] => {
                 errln!(
                     "{target} is draining, but does not hear these cranes, which may still be its own; run this \
@@ -99,6 +100,29 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
     }
     outln!("{target} controls no crane, and can be stopped")?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// How long a drain is waited for. Cranes leave at a steady pace, so no one time suits every host.
+struct Patience {
+    until: Instant,
+    /// The fewest that were left so far, unless the time is fixed.
+    fewest: Option<usize>,
+}
+
+impl Patience {
+    fn new(now: Instant, wait: Option<Duration>) -> Self {
+        Self {
+            until: now + wait.unwrap_or(STUCK_AFTER),
+            fewest: wait.is_none().then_some(usize::MAX),
+        }
+    }
+
+    fn lasts(&mut self, now: Instant, left: usize) -> bool {
+        if self.fewest.is_some_and(|it| left < it) {
+            (self.until, self.fewest) = (now + STUCK_AFTER, Some(left));
+        }
+        now < self.until
+    }
 }
 
 /// A process that does not answer may be the one that is meant.
@@ -131,7 +155,7 @@ fn drain_relay(
     target: &Target,
     listen: SocketAddr,
     undo: bool,
-    wait: Duration,
+    wait: Option<Duration>,
 ) -> anyhow::Result<ExitCode> {
     let about = || format!("the relay on {listen}");
     target.set_draining(!undo).with_context(about)?;
@@ -139,18 +163,19 @@ fn drain_relay(
         outln!("{} takes connections again", about())?;
         return Ok(ExitCode::SUCCESS);
     }
-    let started = Instant::now();
+    let mut patience = Patience::new(Instant::now(), wait);
     loop {
         thread::sleep(ASK_EVERY);
         match as_relay(target.status(0).with_context(about)?).with_context(about)? {
             RelayStatus { draining: false, .. } => bail!(UNDONE),
             RelayStatus { active_connections: 0, .. } => break,
-            RelayStatus { active_connections, .. } if started.elapsed() >= wait => bail!(
+            RelayStatus { active_connections: left, .. }
+                if patience.lasts(Instant::now(), left) => {}
+            RelayStatus { active_connections, .. } => bail!(
                 "{} is draining, but still carries connections ({active_connections}); see that the rest \
                  of its pool is up and has room, or run this again with --undo",
                 about()
             ),
-            _ => {}
         }
     }
     outln!("{} carries no connection, and can be stopped", about())?;
@@ -186,5 +211,23 @@ fn as_relay(status: Status) -> Option<RelayStatus> {
     match status.service {
         Service::Relay(relay) => Some(relay),
         Service::Endpoint(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_it_waits_for_as_long_as_cranes_leave() {
+        let gives_up_at = |wait, left: fn(u64) -> u64| {
+            let began = Instant::now();
+            let mut patience = Patience::new(began, wait);
+            (0..).find(|&it| !patience.lasts(began + Duration::from_secs(it), left(it) as usize))
+        };
+        let all_but_one = |seconds: u64| 4_000_u64.saturating_sub(100 * seconds).max(1);
+        assert_eq!(gives_up_at(None, all_but_one), Some(70));
+        assert_eq!(gives_up_at(Some(Duration::from_secs(5)), all_but_one), Some(5));
+        assert_eq!(gives_up_at(None, |seconds| 7 + seconds % 2), Some(30));
     }
 }
