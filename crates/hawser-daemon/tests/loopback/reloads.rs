@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::thread;
 
 use hawser::config::text::Text;
+use hawser::stats::Departure;
 use hawser::{Direction, Endpoint, Event};
 use hawser_proto::Role::{Initiator, Responder};
 use hawser_proto::{PrivateKey, TimeDelta};
@@ -70,4 +71,34 @@ fn a_librarys_reload_that_asks_for_a_port_in_use_changes_nothing() {
     assert!(crane.peer(&name(1)).is_ok());
     exercise(&mut lines);
     assert!(lines[0].events.iter().all(|it| !matches!(it, Event::EpochEnded { .. })));
+}
+
+#[test]
+fn many_peers_that_reconnect_do_so_a_few_at_a_time() {
+    const PEERS: u32 = 200;
+    let relay = start_relay(V4, 1);
+    let paths = [Path::through(&relay)];
+    let [mut cranes, consoles] = [Initiator, Responder]
+        .map(|role| Vec::from_iter((1..=PEERS).map(|id| peer(id, role, &paths))));
+    let [console, other] =
+        [cranes.clone(), consoles].map(|it| Endpoint::with_settings(settings(1, it)).unwrap());
+    let control = console.control();
+    let departures = control.watch_departures().unwrap();
+    for crane in &mut cranes {
+        crane.config.keep_alive = crane.config.keep_alive * 2;
+    }
+    let mut fewest = cranes.len();
+    thread::scope(|scope| {
+        let reload = scope.spawn(|| control.reload(&cranes).unwrap());
+        while !reload.is_finished() {
+            fewest = fewest.min(control.running().len());
+            thread::yield_now();
+        }
+        let changes = reload.join().unwrap();
+        assert_eq!([changes.stopped, changes.started], [cranes.len(); 2]);
+    });
+    assert!(fewest >= cranes.len() - 128, "only {fewest} were left");
+    assert_eq!(departures.try_iter().filter(|it| matches!(it, Departure::Peer(_))).count(), 200);
+    assert!(cranes.iter().all(|it| control.running()[&it.name] == *it));
+    exercise(&mut [1, PEERS].map(|id| Line::new(id, &console, &other)));
 }
