@@ -48,10 +48,10 @@ Two excuses had no bound, and now have one. P24's late end of an epoch is bounde
 
 | test | where it fails | what is known |
 | --- | --- | --- |
-| `modbus_and_a_camera_work_on_both_routes…` | 8 of 30 with stops, and 2 of 28 at bffc3c7e | The product is at fault: [CI6](../bugs/open/CI6-a-relays-stall-costs-a-long-deadline-messages.md) |
+| `modbus_and_a_camera_work_on_both_routes…` | 8 of 30 with stops, and 2 of 28 at bffc3c7e | The product is at fault: [CI6](../bugs/fixed/CI6-a-relays-stall-costs-a-long-deadline-messages.md) |
 | `incidents::random` | beside other load | It had 92.9% right there, and 97.6% on idle cores, where it needs 95%. That run had one wrong cause, and four would fail it |
 | `a_spare_on_another_host…` | 1 of 4, at a load of 250 with stops | Only 7% were in time, so two streams never counted as resumed |
-| `neighbours::`, `many_peers`, [XT3](../bugs/open/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share in time. They are unchanged |
+| `neighbours::`, `many_peers`, [XT3](../bugs/fixed/XT3-a-burst-of-broadcasts-holds-up-a-tunnel.md) | crowded cores, in earlier runs | They ask for a share in time. They are unchanged |
 | `a_driver_keeps_its_epochs…`, `the_commands_reach_another_host…` | a load of 300, with stops, in earlier runs | They did not fail again, and are not traced |
 | `the_misses_of_a_stall_of_the_machine_are_struck` | 2 of 8, with stops | It sends such signals itself, and takes a stopped relay for the start of the traffic |
 | `interruptions::`, `a_command_finds_a_console_that…` | with stops | A child under `strace` can stay stopped |
