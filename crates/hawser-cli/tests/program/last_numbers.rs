@@ -81,6 +81,29 @@ fn what_was_sent_to_a_dead_receiver_gets_its_numbers_however_the_sender_goes_on(
 }
 
 #[test]
+fn a_sender_that_stops_for_a_boot_tells_its_last_number_afterwards() {
+    let (fixture, reader) = files(None);
+    // The crane is another machine, so the boot leaves its notes.
+    let cranes_memory = Fixture::in_memory();
+    let start_crane = || {
+        let mut command = fixture.command("endpoint crane.toml");
+        Service::start(command.env("RUNTIME_DIRECTORY", cranes_memory.runtime_directory()))
+    };
+    let (_reader, crane) = (UdpSocket::bind(reader).unwrap(), start_crane());
+    let mut console = Console::start(&fixture);
+    console.send(3, |it| it.messages.passed_on == 3);
+    drop(crane);
+    console.send(7, |it| it.messages.sent == 10);
+    let expected = Numbers { epoch: console.epoch, first: 3, count: 7 };
+    console.service.stop(Signal::TERM);
+    drop(console);
+    fixture.boot();
+    let _console = fixture.start("endpoint console.toml");
+    let told = start_crane().wait_for(|it| matches!(it, Event::LostAfterEnd(_)));
+    assert_eq!(told, Event::LostAfterEnd(expected));
+}
+
+#[test]
 fn a_program_hears_of_the_last_numbers_that_its_predecessor_never_had() {
     let (fixture, _) = files(Some("ring = true"));
     let crane = fixture.start("endpoint crane.toml");

@@ -2,7 +2,7 @@
 
 use hawser::runtime::Sink;
 use hawser_control::{Claim, Offer};
-use hawser_proto::{Seq, Time};
+use hawser_proto::{EarlierEnd, Epoch, Seq, Time};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -41,12 +41,33 @@ pub(super) struct DeskNote {
 
 /// Where a stream of commands has ended, if the crane may not know: in an epoch of a direct drive, or else in the run of
 /// its count. The crane's host tells it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct End {
     pub crane: u16,
     pub stream: String,
     pub epoch: u64,
+    /// In a direct drive: the crane has accounted for the numbers before this.
+    pub confirmed: Option<u64>,
     pub next: u64,
+}
+
+impl End {
+    /// A desk tells its earlier direct drives' ends in its next.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let driver = |it: &Self| it.confirmed.map(|_| Epoch(it.epoch).origin());
+        self.epoch == other.epoch || driver(self).is_some_and(|it| Some(it) == driver(other))
+    }
+
+    /// Tells it on a crane's stream.
+    pub fn tell(&self, now: Time, sink: &mut Sink<'_>) {
+        let (epoch, next) = (self.epoch, Seq(self.next));
+        match self.confirmed.map(|it| Seq(it).min(next)) {
+            Some(confirmed) => {
+                sink.tell_unconfirmed_end(now, EarlierEnd { epoch, session: 0, confirmed, next })
+            }
+            None => sink.tell_earlier_end_soon(now, &self.stream, Epoch(epoch), next),
+        }
+    }
 }
 
 #[derive(Default)]

@@ -193,7 +193,7 @@ impl StreamMemory {
         Numbering(self.memory.word(NUMBERING))
     }
 
-    /// Tells the service how far the application had sent or read when the last service died. Call it before a send.
+    /// Tells the service how far the application had sent or read when its last ring ended. Call it before a send.
     pub fn set_last_place(&self, (epoch, next): (Epoch, Seq)) {
         self.word(Word::LastNext).store(next.0, SeqCst);
         self.word(Word::LastEpoch).store(epoch.0, SeqCst);

@@ -4,6 +4,7 @@
 //! where it has reported to. So a receiver finds what it has missed by subtraction: from the end that its sender tells,
 //! or from the places of two epochs in their first sender's [`Count`].
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,6 +16,10 @@ use super::{Note, NoteKind, Notebook};
 const MOST_ENDS: usize = 8;
 /// So many are kept while the notebook is short of room.
 const FEWEST_ENDS: usize = 2;
+/// One epoch tells of so many earlier ones. The next tells the rest.
+pub(super) const MOST_TOLD: usize = 4;
+/// A far end may return after any number of others. So its last ends that have numbers stay too, up to so many in all.
+const MOST_OF_ALL_FAR_ENDS: usize = 256;
 
 /// The marks of a note, in its reader. [`in_hand`](super::in_hand) has the lowest three. Without this one its first
 /// extra word, which rises with each epoch, means nothing.
@@ -29,6 +34,15 @@ const HAS_PLACE: u32 = 64;
 const IS_COMPLETE: u32 = 128;
 /// Its sender has told of it, and does so with each epoch until one has a message.
 pub(super) const IS_RETOLD: u32 = 256;
+/// The bits from this one up are its [`FarEnd`], if that is known.
+const FAR_END_SHIFT: u32 = 15;
+
+/// Who is at the other end of an epoch.
+#[derive(Clone, Copy)]
+pub(super) enum FarEnd {
+    Console(Console),
+    Desk(u16),
+}
 
 /// Who has had a sender's epoch.
 #[derive(Clone, Copy)]
@@ -71,23 +85,32 @@ impl<'a> Ends<'a> {
     pub fn add(&mut self, note: Note) {
         self.notes.push(note);
         self.notes.sort_by_key(order);
-        let most = if self.notebook.has_room_to_spare() { MOST_ENDS } else { FEWEST_ENDS };
+        self.forget_oldest();
+    }
+
+    fn forget_oldest(&mut self) {
+        let has_room = self.notebook.has_room_to_spare();
+        let (most, mut older_ones) =
+            if has_room { (MOST_ENDS, MOST_OF_ALL_FAR_ENDS) } else { (FEWEST_ENDS, 0) };
         // Each kind has room of its own, so that empty epochs do not push out one that will be told again.
-        for is_retold in [false, true] {
-            let is_such = |it: &Note| has(it, IS_RETOLD) == is_retold;
-            let too_many = self.iter().filter(|it| is_such(it)).count().saturating_sub(most);
-            self.notes.extract_if(.., |it| is_such(it)).take(too_many).for_each(drop);
-        }
+        let (mut room, mut of_far_ends) = ([most, most, MOST_ENDS], HashMap::new());
+        self.notes.reverse();
+        self.notes.retain(|note| {
+            let kind = if has(note, HAS_ORDER) { usize::from(has(note, IS_RETOLD)) } else { 2 };
+            let far_end = note.reader() >> FAR_END_SHIFT;
+            let may_be_told = far_end != 0
+                && note.numbers().end > Seq(0)
+                && take_one(of_far_ends.entry(far_end).or_insert(MOST_TOLD));
+            take_one(&mut room[kind]) || (may_be_told && take_one(&mut older_ones))
+        });
+        self.notes.reverse();
     }
 
     /// Notes an epoch that it has had no note of, and whose turn among the others is not known.
     pub fn add_unknown(&mut self, epoch: Epoch, numbers: Range<Seq>) {
-        // Those that a sender tells together must not push each other out.
-        if self.notes.len() >= MOST_ENDS {
-            self.notes.remove(self.notes.partition_point(|it| order(it) == 0).min(MOST_ENDS / 2));
-        }
         let note = self.notebook.write(NoteKind::End, epoch, numbers);
-        self.notes.splice(..0, note.inspect(|it| mark(it, IS_FOLLOWED | IS_RETOLD)));
+        note.iter().for_each(|it| mark(it, IS_FOLLOWED | IS_RETOLD));
+        note.into_iter().for_each(|it| self.add(it));
     }
 
     pub fn retain(&mut self, keeps: impl Fn(&Note) -> bool) {
@@ -166,6 +189,17 @@ pub(super) fn address(note: &Note) -> Option<Address> {
 
 pub(super) fn set_address(note: &Note, Address { session, console, generation }: Address) {
     set_extras(note, [session, u64::from(generation) << 8 | u64::from(console.number())], HAS_PEER);
+    set_far_end(note, FarEnd::Console(console));
+    // It stays true whatever other runs do, which a receiver's note does not.
+    note.outlast_boot();
+}
+
+pub(super) fn set_far_end(note: &Note, far_end: FarEnd) {
+    let bits = match far_end {
+        FarEnd::Console(console) => 1 + u32::from(console.number()),
+        FarEnd::Desk(desk) => 1 << 16 | u32::from(desk),
+    };
+    mark(note, bits << FAR_END_SHIFT);
 }
 
 pub(super) fn set_place(note: &Note, first: Count) {
@@ -188,6 +222,10 @@ fn subtract<'a>(
         last.epoch(),
         Seq(between.fold(span, |rest, it| rest.saturating_sub(it.numbers().end.0))),
     ))
+}
+
+fn take_one(left: &mut usize) -> bool {
+    left.checked_sub(1).map(|it| *left = it).is_some()
 }
 
 fn has(note: &Note, mark: u32) -> bool {

@@ -1,14 +1,17 @@
 //! The file that has an endpoint's [notes](super::notes). It outlasts the process, but not a boot.
 //!
 //! It is in memory. If there is no room for that, it is in the state directory, under a name that has the boot's.
+//! The notes that are [`Saved`] for the next boot have another file there.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use hawser_io::{SharedMemory, boot_id, open_boot_file, remove_boot_file};
+
+use super::state::hash;
 
 /// The file grows by so many bytes, which is a multiple of every size of page.
 pub(super) const CHUNK: usize = 64 << 10;
@@ -114,6 +117,42 @@ impl NoteFile {
 impl Drop for NoteFile {
     fn drop(&mut self) {
         self.lock.unlock().ok();
+    }
+}
+
+/// Some notes' words and their hash, which lie on the disk from a stop until the next start. The machine's shutdown syncs it.
+pub(super) struct Saved(PathBuf);
+
+impl Saved {
+    pub fn new(state_directory: &Path, name: &str) -> Self {
+        Self(state_directory.join(format!("saved-{name}")))
+    }
+
+    pub fn write(&self, words: &[u64]) {
+        let mut bytes = Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
+        bytes.extend(hash(&bytes).to_le_bytes());
+        let write = || {
+            self.0.parent().map_or(Ok(()), fs::create_dir_all)?;
+            File::options()
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(&self.0)?
+                .write_all(&bytes)
+        };
+        if !words.is_empty()
+            && let Err(error) = write()
+        {
+            tracing::warn!(%error, path = ?self.0, "cannot save the last numbers for after a boot");
+        }
+    }
+
+    /// Removes the file. There are no words unless it is whole.
+    pub fn take(&self) -> Vec<u64> {
+        let Ok(bytes) = fs::read(&self.0) else { return Vec::new() };
+        fs::remove_file(&self.0).ok();
+        let whole = bytes.split_last_chunk().filter(|it| hash(it.0) == u64::from_le_bytes(*it.1));
+        whole.iter().flat_map(|it| it.0.as_chunks().0).map(|&it| u64::from_le_bytes(it)).collect()
     }
 }
 

@@ -13,7 +13,7 @@ use slab::Slab;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::checked_to::CheckedTo;
 use super::clock::now;
-use super::ends::Address;
+use super::ends::{Address, FarEnd};
 use super::hidden::Hidden;
 use super::link_word::LinkWord;
 use super::noted_count::NotedCount;
@@ -62,6 +62,8 @@ pub(super) struct Stream {
     pub look_at: Cell<Time>,
     /// It passes a switchboard, so its adapter ranks it, and follows the clock's check of what it receives.
     pub is_switched: bool,
+    /// At a host: its messages go on to another connection, whose receiver finds the gaps.
+    pub is_passed_on: bool,
     /// At a crane: only the driver may have it, so it never goes to the host in place of a direct driver.
     pub is_for_driver: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
@@ -97,7 +99,7 @@ impl Stream {
             id: self.id,
             takes_from: Some(Time::default()),
             frame: Default::default(),
-            earlier_end: None,
+            earlier_ends: Vec::new(),
         };
         SendStream { key: self.key, empty_at, inbox, sink }
     }
@@ -356,7 +358,9 @@ impl<'a> Dispatcher<'a> {
             }
         }
         if let Some(session) = connection.poll_session_start() {
-            let own = self.streams.iter().filter(|it| self.is_last_receiver(it.1));
+            // A desk and a crane's drive find the epochs that they have never had in the count.
+            let is_own = |it: &Stream| it.direction == Direction::Receive && !it.is_switched;
+            let own = self.streams.iter().filter(|it| is_own(it.1) && !self.spells.is_of_drive);
             own.for_each(|(_, it)| it.tail.begin_session(session));
         }
         if let Some(answer) = connection.poll_answer() {
@@ -379,16 +383,11 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// A switchboard passes its numbers on, and a desk finds its gaps in the count.
-    fn is_last_receiver(&self, stream: &Stream) -> bool {
-        stream.direction == Direction::Receive && !stream.is_switched && !self.spells.is_of_drive
-    }
-
     fn report_unconfirmed(&mut self, id: StreamId, end: EarlierEnd) {
         let (epoch, mut streams) = (Epoch(end.epoch), self.streams.iter().map(|it| it.1));
         // A stream that is closing may still have that epoch.
         if !streams.clone().any(|it| it.tail.is_in(epoch))
-            && let Some(stream) = streams.find(|it| it.id == id && self.is_last_receiver(it))
+            && let Some(stream) = streams.find(|it| it.id == id && !it.is_passed_on)
         {
             self.flush();
             let adapter = &mut self.adapters.all[stream.adapter];
@@ -467,13 +466,8 @@ impl<'a> Dispatcher<'a> {
         self.dispatch(scope, Event::Connection(change));
         if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change)
             && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
-            && stream.direction == Direction::Send
-            && !(stream.is_switched || self.spells.is_of_drive)
-            && let Some((session, console)) = connection.session_of(id, epoch)
         {
-            let generation = connection.controllers_generation().unwrap_or(0);
-            stream.tail.set_address(Address { session, console, generation });
-            stream.tell_owed_ends(connection);
+            self.note_far_end(stream, epoch, connection);
         }
         if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =
             (scope, change)
@@ -495,6 +489,25 @@ impl<'a> Dispatcher<'a> {
                 stream.follow_refused(self.adapters);
                 stream.awaits_switch.set(true);
             }
+        }
+    }
+
+    /// Notes who is at the other end of an epoch that has just begun. A sender tells it the ends that it is owed.
+    fn note_far_end(&self, stream: &Stream, epoch: Epoch, connection: &mut Connection) {
+        let session = connection.session_of(stream.id, epoch);
+        match (stream.direction, session) {
+            (Direction::Receive, _) => {
+                let desk = stream.origin.get().filter(|_| !stream.is_switched).map(FarEnd::Desk);
+                let far_end = desk.or(session.map(|it| FarEnd::Console(it.1)));
+                far_end.into_iter().for_each(|it| stream.tail.set_far_end(it));
+            }
+            // All of a crane's drives share their notes, and no desk may be told of another's epoch.
+            (Direction::Send, Some((session, console))) if !self.spells.is_of_drive => {
+                let generation = connection.controllers_generation().unwrap_or(0);
+                stream.tail.set_address(Address { session, console, generation });
+                stream.tell_owed_ends(connection);
+            }
+            (Direction::Send, _) => {}
         }
     }
 

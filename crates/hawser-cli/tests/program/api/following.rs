@@ -4,6 +4,7 @@
 mod deaf;
 mod direct;
 mod edits;
+mod numbers;
 
 use std::net::UdpSocket;
 use std::thread;

@@ -1,5 +1,6 @@
 //! Rings in shared memory, between real services and their applications.
 
+mod absences;
 mod both;
 mod ends;
 mod faults;

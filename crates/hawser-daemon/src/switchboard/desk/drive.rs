@@ -1,5 +1,6 @@
 //! A desk's own connection to the crane that it drives.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hawser::config::{DriveSettings, EndpointSettings, PeerSettings, StreamSettings, Switched};
@@ -120,11 +121,18 @@ impl OwnDrive {
         is_other
     }
 
-    /// Notes the end of an epoch of commands, of which the crane has not confirmed all.
-    pub fn note_end(&mut self, stream: &str, epoch: Epoch, next: Seq) {
-        let (crane, ends) = &mut self.ends;
-        ends.retain(|it| it.stream != stream);
-        ends.push(End { crane: *crane, stream: stream.into(), epoch: epoch.0, next: next.0 });
+    /// Notes the end of an epoch of commands. Returns whether its hosts are to be told: if some are `unconfirmed`, or if
+    /// they still repeat an earlier end that the crane has had with this epoch.
+    pub fn note_end(&mut self, stream: &str, epoch: Epoch, unconfirmed: Range<Seq>) -> bool {
+        let (&mut (crane, ref mut ends), next) = (&mut self.ends, unconfirmed.end.0);
+        let has_earlier = ends.iter().any(|it| it.stream == stream && it.crane == crane);
+        let is_news = !unconfirmed.is_empty() || (has_earlier && next > 0);
+        if is_news {
+            let confirmed = Some(unconfirmed.start.0);
+            ends.retain(|it| it.stream != stream);
+            ends.push(End { crane, stream: stream.into(), epoch: epoch.0, confirmed, next });
+        }
+        is_news
     }
 
     /// Call it with that of the host that has the crane.

@@ -86,6 +86,10 @@ impl Adapter for Gateways {
         self.of_mut(key).handle_lost_after_end(key, epoch, numbers);
     }
 
+    fn handle_unknown(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
+        self.of_mut(key).handle_unknown(key, epoch, numbers);
+    }
+
     fn flush(&mut self) {
         self.udp.flush();
     }

@@ -78,9 +78,9 @@ impl Feed {
         self.reached = Some(place);
     }
 
-    /// After its [last events](Self::last_events): where it has ended, if its service has not closed it.
-    pub fn cut_off_at(&self) -> Option<(Epoch, Seq)> {
-        self.reached.filter(|_| !self.is_closed())
+    /// After its [last events](Self::last_events): where it has ended.
+    pub fn reached(&self) -> Option<(Epoch, Seq)> {
+        self.reached
     }
 
     pub fn has_news(&self) -> bool {

@@ -175,7 +175,8 @@ impl Stream {
             state.unread.abandon(now(), epoch);
         }
         feed.last_events(sent).into_iter().for_each(|event| state.tell(event));
-        state.cut_off_at = feed.cut_off_at();
+        // A service that closes a ring has had all its sends. But a reader may miss whole runs before its next ring.
+        state.cut_off_at = feed.reached().filter(|_| sent.is_none() || !feed.is_closed());
         if sent.is_none() && feed.is_closed() {
             state.unread.keep_account();
             state.ended_feeds.push_back((state.unread.ring, feed));

@@ -35,6 +35,7 @@ fn unreported(tail: &Tail, epoch: Epoch, next: Seq) -> Vec<Range<Seq>> {
 fn crash(tail: Tail) -> Tail {
     tail.present.take().into_iter().for_each(Note::keep);
     Ends::of(&tail.notebook).iter().for_each(|it| in_hand::sort_out(&tail.notebook, it));
+    tail.shown.store(0, Relaxed);
     tail.sibling()
 }
 
@@ -353,4 +354,38 @@ fn an_end_that_an_idle_sender_tells_through_many_takes_is_never_put_in_doubt() {
         tail.report_unconfirmed(end, |fate, it| reports.push((fate, it)));
     }
     assert_eq!(reports, [(Fate::Lost, Seq(13)..Seq(18))]);
+}
+
+#[test]
+fn a_far_end_that_returns_after_many_others_has_its_last_numbers_named_as_lost() {
+    let (sender, receiver) = (after_a_boot(Direction::Send), after_a_boot(Direction::Receive));
+    let address = |console| Address { session: 1, console, generation: 0 };
+    let [absent, other] = [0, 1].map(|it| Console::new(it).unwrap());
+    for (epoch, console) in (1..100).map(|it| (Epoch(it), if it == 1 { absent } else { other })) {
+        [&sender, &receiver].into_iter().for_each(|it| begin(it, epoch));
+        sender.set_address(address(console));
+        receiver.set_far_end(FarEnd::Console(console));
+        end(&sender, epoch, Seq(2)..Seq(9));
+        end(&receiver, epoch, Seq(4)..Seq(4));
+    }
+    begin(&sender, Epoch(100));
+    sender.set_address(address(absent));
+    let mut reports = Vec::new();
+    for told in sender.owed() {
+        receiver.report_unconfirmed(told, |fate, it| reports.push((told.epoch, fate, it)));
+    }
+    assert_eq!(reports, [(1, Fate::Lost, Seq(4)..Seq(9))]);
+    assert_eq!(receiver.ends().len(), MOST_TOLD * 2 + 1);
+}
+
+#[test]
+fn an_epoch_that_a_drive_has_not_ended_yet_is_not_put_in_doubt() {
+    let (own, epoch, mut reports) = (after_a_boot(Direction::Receive), Epoch(1), Vec::new());
+    let (of_drive, told) =
+        (own.sibling(), EarlierEnd { epoch: epoch.0, session: 0, confirmed: Seq(2), next: Seq(9) });
+    begin(&of_drive, epoch);
+    own.report_unconfirmed(told, |fate, it| reports.push((fate, it)));
+    end(&of_drive, epoch, Seq(4)..Seq(4));
+    own.report_unconfirmed(told, |fate, it| reports.push((fate, it)));
+    assert_eq!(reports, [(Fate::Lost, Seq(4)..Seq(9))]);
 }

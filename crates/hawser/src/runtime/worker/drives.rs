@@ -4,11 +4,14 @@
 //! connect. Each stream for desks exists on all of them and on the connection to the hosts, and is [hidden](super::super::hidden)
 //! on all but one. So its adapter knows of one stream, whose epochs end and begin at each switch.
 //!
+//! The last driver may not hear from any host that its drive is over. So it gets a connection with no streams for a while,
+//! which ends its epochs, takes their last numbers and refuses the next.
+//!
 //! At a desk there is one, which is an ordinary peer that an adapter asks for.
 
 use hawser_proto::{
     Connection, ConnectionConfig, Counted, DriveTerms, Grant, NOBODY, PathConfig, PrivateKey,
-    PublicKey, Role, Route, TimeDelta,
+    PublicKey, Role, Route, Time, TimeDelta,
 };
 use hawser_worker::{ConnectionHandle, Portion};
 
@@ -23,6 +26,10 @@ use crate::config::{Direction, PathSocket, PeerSettings};
 const SILENT_AFTER: TimeDelta = TimeDelta::from_millis(200);
 /// That ends the driver's epoch. So a stream whose messages could still be in time waits for its deadline, up to this.
 const LONGEST_WAIT: TimeDelta = TimeDelta::from_secs(1);
+/// So long after its drive's end a desk has usually heard of that from its host, and has gone.
+const FORMER_FROM: TimeDelta = TimeDelta::from_millis(250);
+/// A desk that has not gone calls its silent crane several times a second.
+const FORMER_UNTIL: TimeDelta = TimeDelta::from_secs(5);
 
 /// What a crane that allows direct drives keeps beside its connection to the hosts.
 pub(in crate::runtime) struct Drives {
@@ -32,6 +39,7 @@ pub(in crate::runtime) struct Drives {
     key: PrivateKey,
     driver: Option<Drive>,
     offered: Option<Drive>,
+    former: Option<Former>,
     /// The driver is heard, so the connection to the hosts leaves it most of each path.
     is_driven: bool,
 }
@@ -44,6 +52,15 @@ struct Drive {
     terms: DriveTerms,
 }
 
+/// The last drive, which has ended.
+#[derive(Clone, Copy)]
+struct Former {
+    drive: Drive,
+    ended_at: Time,
+    /// Its handle is that of a connection with no streams.
+    is_open: bool,
+}
+
 impl Drives {
     /// The driver's connection.
     pub fn driver(&self) -> Option<ConnectionHandle> {
@@ -51,7 +68,7 @@ impl Drives {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.driver.is_none() && self.offered.is_none()
+        self.driver.is_none() && self.offered.is_none() && self.former.is_none()
     }
 
     fn settings_of(&self, grant: Grant, terms: DriveTerms) -> Option<PeerSettings> {
@@ -149,7 +166,8 @@ impl Worker {
             None if settings.drive.is_empty() => return Ok(()),
             None => {
                 let (settings, key) = (settings.clone(), PrivateKey::from_bytes(entropy()?));
-                let new = Drives { settings, key, driver: None, offered: None, is_driven: false };
+                let (driver, offered, former, is_driven) = Default::default();
+                let new = Drives { settings, key, driver, offered, former, is_driven };
                 drives.insert(new.into()).settings.clone()
             }
         };
@@ -165,6 +183,7 @@ impl Worker {
             });
             Vec::from_iter(changed).into_iter().try_for_each(|it| self.reroute(&new, it))?;
         }
+        self.close_former(crane);
         self.follow_record(crane);
         self.match_streams(crane);
         Ok(())
@@ -215,7 +234,37 @@ impl Worker {
         void.into_iter().for_each(|it| self.remove_connection(it.handle));
         let new = offer.filter(|_| self.drives(crane).offered.is_none());
         let is_new = new.is_some_and(|(desk, terms)| self.await_desk(crane, desk, terms).is_some());
-        is_new || ended.or(committed).or(void).is_some()
+        self.follow_former(crane) || is_new || ended.or(committed).or(void).is_some()
+    }
+
+    /// Returns whether it has just opened that connection.
+    fn follow_former(&mut self, crane: ConnectionHandle) -> bool {
+        let Some(former) = self.drives(crane).former else { return false };
+        let age = now() - former.ended_at;
+        if age >= FORMER_UNTIL {
+            self.forget_former(crane);
+        } else if age >= FORMER_FROM && !former.is_open {
+            let Drive { desk, grant, terms, .. } = former.drive;
+            let drive = self.open_drive(crane, (desk, grant), terms);
+            self.drives(crane).former =
+                drive.map(|drive| Former { drive, is_open: true, ..former });
+            return drive.is_some();
+        }
+        false
+    }
+
+    fn close_former(&mut self, crane: ConnectionHandle) {
+        if let Some(former) = &mut self.drives(crane).former
+            && std::mem::take(&mut former.is_open)
+        {
+            let handle = former.drive.handle;
+            self.remove_connection(handle);
+        }
+    }
+
+    fn forget_former(&mut self, crane: ConnectionHandle) {
+        self.close_former(crane);
+        self.drives(crane).former = None;
     }
 
     /// If this fails, the desk finds nobody, and its command fails.
@@ -225,18 +274,33 @@ impl Worker {
         (desk, grant): (u16, Grant),
         terms: DriveTerms,
     ) -> Option<()> {
-        let settings = self.drives(crane).settings_of(grant, terms)?;
-        let handle = self.add_connection(&settings, None).ok()?;
-        self.endpoint.connection_mut(handle).accept_only(desk);
-        self.host.peers.get_mut(handle).make_drive_of(crane);
-        self.drives(crane).offered = Some(Drive { handle, desk, grant, terms });
+        let Drives { settings, former, .. } = self.drives(crane);
+        let id = |grant| settings.config.id.drive(grant);
+        if former.is_some_and(|it| id(it.drive.grant) == id(grant)) {
+            self.forget_former(crane);
+        }
+        self.drives(crane).offered = Some(self.open_drive(crane, (desk, grant), terms)?);
         self.match_streams(crane);
         Some(())
     }
 
+    /// It has no streams.
+    fn open_drive(
+        &mut self,
+        crane: ConnectionHandle,
+        (desk, grant): (u16, Grant),
+        terms: DriveTerms,
+    ) -> Option<Drive> {
+        let settings = self.drives(crane).settings_of(grant, terms)?;
+        let handle = self.add_connection(&settings, None).ok()?;
+        self.endpoint.connection_mut(handle).accept_only(desk);
+        self.host.peers.get_mut(handle).make_drive_of(crane);
+        Some(Drive { handle, desk, grant, terms })
+    }
+
     /// Ends the driver's epochs at once, and gives its streams back to the connection to the hosts.
     fn end_drive(&mut self, crane: ConnectionHandle) {
-        let Some(handle) = self.drives(crane).driver() else { return };
+        let Some(drive @ Drive { handle, .. }) = self.drives(crane).driver else { return };
         self.host.peers.get(crane).follow_desk(NOBODY, &mut self.host.adapters);
         self.hang_up(handle);
         let Host { peers, adapters, .. } = &mut self.host;
@@ -247,6 +311,8 @@ impl Worker {
         self.drives(crane).driver = None;
         self.set_driven(crane, false);
         self.remove_connection(handle);
+        self.close_former(crane);
+        self.drives(crane).former = Some(Former { drive, ended_at: now(), is_open: false });
     }
 
     /// Call it before a crane's connection to its hosts is removed.
@@ -254,6 +320,7 @@ impl Worker {
         self.host.drives_due.retain(|it| *it != crane);
         if self.host.peers.get(crane).drives.is_some() {
             self.end_drive(crane);
+            self.forget_former(crane);
             let offered = self.drives(crane).offered.take();
             offered.into_iter().for_each(|it| self.remove_connection(it.handle));
         }

@@ -8,6 +8,8 @@ use super::Senders;
 
 /// The frame gets no answer of its own. It is repeated for so long, and then until a later message has been tallied.
 const REPEAT_FOR: TimeDelta = TimeDelta::from_secs(1);
+/// A stream repeats the frames of so many ends. A host's can have an epoch with no message for as long as a drive lasts.
+const MOST_ENDS: usize = 8;
 
 pub(super) struct Told {
     stream: StreamId,
@@ -40,6 +42,10 @@ impl Senders {
     /// See [`Connection::tell_unconfirmed_end`](crate::Connection::tell_unconfirmed_end).
     pub fn tell_end(&mut self, now: Time, stream: StreamId, end: EarlierEnd) {
         self.tell(now, stream, Word::End(end));
+        let is_such = |it: &Told| it.stream == stream && it.word.earlier_epoch().is_some();
+        if self.counts.iter().filter(|it| is_such(it)).count() > MOST_ENDS {
+            self.counts.extract_if(.., |it| is_such(it)).next();
+        }
     }
 
     fn tell(&mut self, now: Time, stream: StreamId, word: Word) {
