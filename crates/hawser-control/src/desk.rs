@@ -29,6 +29,8 @@ pub struct Desk<H> {
     commanded_by: Time,
     /// The date of the last assignment that it has taken is not before this.
     dated_from: Time,
+    /// The last release that it has obeyed was not given after this.
+    released_by: Time,
     /// It rises with each command and each reservation.
     revision: u64,
     reservation: Option<Reservation<H>>,
@@ -104,7 +106,7 @@ struct Reservation<H> {
 impl<H> Default for Desk<H> {
     fn default() -> Self {
         let (holding, route, has_crane, heard, cause, hosts, in_flight) = Default::default();
-        let (commanded_by, dated_from, revision, reservation, trail, names, served_by) =
+        let (commanded_by, dated_from, released_by, revision, reservation, trail, names, served_by) =
             Default::default();
         let told = (Holding::default(), None, 1);
         Self {
@@ -116,6 +118,7 @@ impl<H> Default for Desk<H> {
             told,
             commanded_by,
             dated_from,
+            released_by,
             revision,
             reservation,
             hosts,
@@ -336,6 +339,7 @@ impl<H: Copy + Ord> Desk<H> {
             && (has_nothing || release.revision == Some(link.revision))
         {
             link.released = release.number;
+            self.released_by = self.released_by.max(given_by);
             self.give_up(Cause::Released);
             self.reservation.iter_mut().for_each(|it| it.is_void = true);
             self.revise(Some(host), given_by);
@@ -465,6 +469,7 @@ impl<H: Copy + Ord> Desk<H> {
         let own = self.reservation.filter(|it| it.host == Some(host) && !it.is_void);
         let rival = self.reservation.filter(|it| it.host != Some(host));
         let route = self.route.filter(|it| it.host == host);
+        let dated_from = rival.map_or(self.dated_from, |it| it.dated_from.max(self.dated_from));
         Claim {
             number: self.told.2,
             seen: ticket,
@@ -475,7 +480,8 @@ impl<H: Copy + Ord> Desk<H> {
             is_ready: route.is_some_and(|it| has_epochs || !(it.sends || self.drive().is_some())),
             revision,
             age_ns: (now - rival.map_or(others_by, |it| it.given_by.max(others_by))).as_nanos(),
-            date_age_ns: (now - self.dated_from).as_nanos(),
+            date_age_ns: (now - dated_from).as_nanos(),
+            release_age_ns: (now - self.released_by).as_nanos(),
             rival: rival.map(|it| it.mode),
             reserved: own.map(|it| it.turn),
             taken,

@@ -194,8 +194,10 @@ pub struct Claim {
     pub(crate) revision: u64,
     /// Each of those was given at least this long ago.
     pub(crate) age_ns: u64,
-    /// The date of the last assignment that it has taken is at most this old.
+    /// The date of the last assignment that it has taken, or is reserved for by another host, is at most this old.
     pub(crate) date_age_ns: u64,
+    /// The last release that it has obeyed was given at least this long ago.
+    pub(crate) release_age_ns: u64,
     /// What such a reservation is for, while that lasts.
     pub(crate) rival: Option<Mode>,
     /// The reader's turn that it is reserved for.

@@ -46,8 +46,10 @@ pub(super) struct Desk {
     pub released_by: Time,
     /// No other command in the revision of its claim was given after this.
     pub others_by: Time,
-    /// The date of the last assignment that it has taken is not before this.
+    /// The date of the last assignment in that revision is not before this.
     pub dated_from: Time,
+    /// It has obeyed no release that was given after this.
+    pub stopped_by: Time,
     /// Until then a crane that its claim does not name may deliver its commands.
     pub trail_until: Option<Time>,
     /// The last grant that its crane has listed to this host, with the run of that record.
@@ -260,7 +262,9 @@ impl Host {
         let bound = latest_of(now, TimeDelta::from_nanos(claim.age_ns));
         let is_known = desk.claim_since(0).is_some_and(|it| it.revision == claim.revision);
         desk.others_by = if is_known { bound.min(desk.others_by) } else { bound };
-        desk.dated_from = desk.dated_from.max(sent_at - TimeDelta::from_nanos(claim.date_age_ns));
+        let date = sent_at - TimeDelta::from_nanos(claim.date_age_ns);
+        desk.dated_from = if is_known { date.max(desk.dated_from) } else { date };
+        desk.stopped_by = latest_of(now, TimeDelta::from_nanos(claim.release_age_ns));
         desk.trail_until = Some(now + TimeDelta::from_nanos(claim.trail_ns));
         let wants_reply = claim.wants_reply;
         (desk.claim, desk.freed) = (Some(claim), None);

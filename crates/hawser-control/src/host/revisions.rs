@@ -22,6 +22,7 @@ impl Host {
     /// revision that the condition has named can come again.
     ///
     /// The notes' delays leave it open which of two close commands came first. One that `wins_in_doubt` is then the later.
+    /// Any other waits for the end of another host's reservation, since that may come to nothing.
     pub(super) fn name_revision(
         &mut self,
         number: u16,
@@ -35,16 +36,17 @@ impl Host {
         if condition.revision.is_some() {
             return Ok(());
         }
+        let may_win = wins_in_doubt && desk.dated_from <= given_from;
         if !may_end_drive && self.controls(number) {
             return Err(Refusal::Controls);
         } else if !may_end_drive && claim.seen < desk.offered_at {
             // It may be about to say that it controls.
         } else if desk.others_by <= given_from {
             condition.revision = Some(claim.revision);
-        } else if claim.rival.is_none() && claim.seen >= condition.ticket {
+        } else if (may_win || claim.rival.is_none()) && claim.seen >= condition.ticket {
             if condition.asks < MOST_ASKS {
                 (condition.asks, condition.ticket) = (condition.asks + 1, self.probe(number));
-            } else if wins_in_doubt && desk.dated_from <= given_from {
+            } else if may_win {
                 condition.revision = Some(claim.revision);
             } else {
                 return Err(Refusal::TooOld);

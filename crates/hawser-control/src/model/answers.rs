@@ -34,11 +34,11 @@ impl Story {
         self.0.counts.last
     }
 
-    fn wait(&mut self, millis: u64) {
+    pub fn wait(&mut self, millis: u64) {
         self.0.pass(TimeDelta::from_millis(millis));
     }
 
-    fn stop_hearing_desk(&mut self, host: usize) {
+    pub fn stop_hearing_desk(&mut self, host: usize) {
         self.cut_from_desk(host);
         self.fail(UNHEARD[host]);
     }
@@ -124,7 +124,7 @@ fn a_release_that_has_failed_reaches_a_desk_whose_crane_the_host_has_not_known()
 /// As when a program releases a desk at all hosts, and gives it the next crane at once.
 #[test]
 fn a_release_that_has_failed_ends_no_assignment_that_has_followed_it_closely() {
-    for direct in ROUTES {
+    for (direct, slow_rounds) in ROUTES.into_iter().flat_map(|it| [(it, 0), (it, 45)]) {
         let mut story = Story(World::new(1, (1, direct), true), Vec::new());
         story.stop_hearing_desk(1);
         story.wait(1_000);
@@ -132,6 +132,7 @@ fn a_release_that_has_failed_ends_no_assignment_that_has_followed_it_closely() {
         assert_eq!(story.give(0, None, [0, 0]), Some(Ok(())));
         story.wait(20);
         assert_eq!(story.give(0, Some((0, Control)), [20, 20]), Some(Ok(())));
+        story.0.deliver_slowly(slow_rounds);
         assert!(story.drives_after(&[]));
     }
 }

@@ -14,14 +14,14 @@ const FREE: Command = Command::Free { crane: 0, host: 0 };
 
 impl World {
     /// The command arrives now, with a date of so many ms ago.
-    fn give_dated(&mut self, host: usize, command: Command, age: u64) {
+    pub fn give_dated(&mut self, host: usize, command: Command, age: u64) {
         let place = self.send(host, command, (self.now - TimeDelta::from_millis(age)).into());
         self.arrive(place);
         self.conclude();
     }
 
     /// So many times each wire delivers what it has had for 40 ms.
-    fn deliver_slowly(&mut self, rounds: usize) {
+    pub fn deliver_slowly(&mut self, rounds: usize) {
         for _ in 0..rounds {
             self.pass(TimeDelta::from_millis(40));
             let mut due = Vec::new();
@@ -30,7 +30,7 @@ impl World {
         }
     }
 
-    fn outcome_of(&self, command: Command) -> Outcome {
+    pub fn outcome_of(&self, command: Command) -> Outcome {
         self.counts.answers.iter().rfind(|it| it.0 == command).expect("it has an answer").1
     }
 }
@@ -47,6 +47,45 @@ fn a_release_at_another_host_wins_against_an_earlier_assignment_however_far_the_
             assert_eq!((world.heal(), world.drive_of(0)), (None, None), "{direct} {rounds}");
             assert_eq!(world.outcome_of(for_desk(0, None)), Outcome::Done, "{direct} {rounds}");
         }
+    }
+}
+
+/// The second host hears the desk only after it has answered. The assignment arrives before the release, or after it.
+#[test]
+fn a_kept_release_wins_against_an_assignment_with_an_earlier_date() {
+    for (direct, comes_first) in ROUTES.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut story = Story(World::new(1, (1, direct), false), Vec::new());
+        story.stop_hearing_desk(1);
+        story.wait(1_000);
+        let mut commands = [(0, Command::control(0, 0), 20), (1, for_desk(0, None), 0)];
+        commands.rotate_left((!comes_first).into());
+        for (host, command, age) in commands {
+            story.0.give_dated(host, command, age);
+            story.deliver();
+        }
+        assert!(story.0.drive_of(0).is_some());
+        story.fail(Fault::TimePasses);
+        story.0.deliver_slowly(45);
+        assert_eq!((story.0.heal(), story.0.drive_of(0)), (None, None), "{direct} {comes_first}");
+    }
+}
+
+/// The first host waits for a crane that does not answer, and has the desk reserved.
+#[test]
+fn a_release_waits_for_no_earlier_assignment_of_another_host() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(2, (1, direct), true), vec![Action::ToCrane(0, 1)]);
+        story.wait(1_000);
+        story.0.give_dated(0, Command::control(0, 1), 300);
+        story.deliver();
+        story.0.give_dated(1, for_desk(0, None), 100);
+        story.deliver();
+        assert_eq!(story.0.drive_of(0), None, "{direct}");
+        for _ in 0..6 {
+            story.fail(Fault::Moment);
+        }
+        assert_eq!(story.0.outcome_of(for_desk(0, None)), Outcome::Done, "{direct}");
+        assert_eq!((story.0.heal(), story.0.drive_of(0)), (None, None));
     }
 }
 

@@ -147,7 +147,7 @@ fn a_controller_that_becomes_a_watcher_gets_a_keyframe_from_a_slow_crane() {
     eventually("it watches", || {
         terminal.assign(1, "control");
         camera.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-        while camera.recv(&mut []).is_ok() {}
+        while super::receive(&camera, &mut []).is_ok() {}
         let request = super::raw("PUT /v1/desks/desk-0001", &terminal.port.dated(HOST, body));
         let (mut client, mut answer) = (UnixStream::connect_addr(&host).unwrap(), [0; 12]);
         terminal.crane.signal(Signal::STOP);
@@ -158,7 +158,7 @@ fn a_controller_that_becomes_a_watcher_gets_a_keyframe_from_a_slow_crane() {
         answer == *b"HTTP/1.1 200"
     });
     camera.set_read_timeout(Some(TIMEOUT)).unwrap();
-    camera.recv(&mut []).unwrap();
+    super::receive(&camera, &mut []).unwrap();
 }
 
 #[test]

@@ -486,7 +486,7 @@ fn a_watcher_that_comes_during_a_direct_drive_gets_a_keyframe_and_no_losses() {
     let camera = UdpSocket::bind("127.0.0.1:7305").unwrap();
     site.command(NORTH, "desk release desk-0003");
     camera.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
-    while camera.recv(&mut [0]).is_ok() {}
+    while super::receive(&camera, &mut [0]).is_ok() {}
     let lost = site.sum(RECORDER, "lost", "count");
     // What a full socket drops is a loss too, so it is read all the while.
     let (recording, pictures) =
@@ -500,7 +500,7 @@ fn a_watcher_that_comes_during_a_direct_drive_gets_a_keyframe_and_no_losses() {
     site.command(NORTH, "desk watch desk-0003 crane-0007");
     let mut request = [0; 32];
     camera.set_read_timeout(Some(TIMEOUT)).unwrap();
-    camera.recv(&mut request).unwrap();
+    super::receive(&camera, &mut request).unwrap();
     assert_eq!(&request[28..], b"\x84\xce\0\x04");
     eventually("pictures come", || pictures.lock().unwrap().len() >= 200);
     assert!(pictures.lock().unwrap().is_sorted_by(|one, next| one < next), "{pictures:?}");

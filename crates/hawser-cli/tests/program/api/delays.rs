@@ -67,7 +67,7 @@ fn answer_to(mut curl: Program) -> String {
     answer
 }
 
-fn confirm(terminal: &Terminal, command: &str) {
+pub(super) fn confirm(terminal: &Terminal, command: &str) {
     eventually(command, || terminal.port.0.command(command).output().unwrap().status.success());
 }
 
@@ -201,11 +201,13 @@ fn a_release_that_may_have_waited_for_a_frozen_host_undoes_no_assignment_or_take
     terminal.host.signal(Signal::CONT);
     confirm(&terminal, &format!("take crane-0007 --pid {}", terminal.host.pid()));
     confirm(&terminal, "desk control desk-0001 crane-0007");
-    for (client, request) in
-        [("tos", &*format!("DELETE {DESK}")), ("stranger", "POST /v1/cranes/crane-0007/release")]
+    for (client, method, path) in
+        [("tos", "DELETE", DESK), ("stranger", "POST", "/v1/cranes/crane-0007/release")]
     {
-        let outcome = terminal.port.outcome(client, HOST, request, "");
-        assert!(outcome == "too_old" || thawed.elapsed() > TOO_LONG, "{request}: {outcome}");
+        let mut from_elsewhere = terminal.port.curl(client, HOST, path);
+        from_elsewhere.args(["--interface", "127.0.0.2"]);
+        let answer = answer_to(send(from_elsewhere, method, ""));
+        assert!(answer.contains("too_old") || thawed.elapsed() > TOO_LONG, "{path}: {answer}");
     }
     terminal.port.0.run(&format!("desk release desk-0001 {}", as_client("tos", HOST)));
     assert_eq!(terminal.modes(), "- - -");
@@ -230,9 +232,7 @@ fn an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane() 
 fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
     let Some(terminal) = Terminal::start() else { return };
     let port = &terminal.port;
-    // Returns false if the release is refused after a standstill, which can leave the order in doubt.
-    let play = |order: [usize; 2]| {
-        let standstills = Standstills::from_now();
+    for order in [[0, 1], [1, 0]] {
         let [first, second] = [(); 2].map(|()| {
             thread::sleep(Duration::from_millis(200));
             port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"].take()
@@ -247,24 +247,14 @@ fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
         let answers = order.map(|it| &commands[it]).map(|(method, body)| {
             (*method, port.outcome("tos", HOST, &format!("{method} {DESK}"), &body.to_string()))
         });
-        if answers.contains(&("DELETE", "too_old".into()))
-            && !standstills.total(Duration::ZERO).is_zero()
-        {
-            confirm(&terminal, "desk release desk-0001");
-            return false;
-        }
         assert_eq!(terminal.modes(), "- - -", "{answers:?}");
-        true
-    };
-    for order in [[0, 1], [1, 0]] {
-        eventually("the release is in time", || play(order));
     }
 }
 
 const CRANE: &str = "/v1/cranes/crane-0007";
 
 /// Its client `stranger` may take and release, and the host has its crane.
-fn terminal_with_crane() -> Option<Terminal> {
+pub(super) fn terminal_with_crane() -> Option<Terminal> {
     let terminal = Terminal::start()?;
     terminal.port.0.edit("fleet/centres/north/north-1.toml", "['watch']", "['take', 'release']");
     terminal.host.reload().unwrap();

@@ -81,16 +81,12 @@ impl Terminal {
         let port = &terminal.port;
         let release = |desk| {
             let request = format!("DELETE /v1/desks/desk-000{desk}");
-            eventually("the desk is released", || {
-                match &*port.outcome("tos", HOST, &request, r#"{"operator": "setting up"}"#) {
-                    "ok" => true,
-                    // For 5 s after a stall, a host refuses a release with no date.
-                    "too_old" => false,
-                    // A desk obeys, but cannot vouch for an earlier process until it has run for its longest deadline.
-                    "unconfirmed" if text.contains("deadline") => true,
-                    other => panic!("{other}"),
-                }
-            })
+            match &*port.outcome("tos", HOST, &request, r#"{"operator": "setting up"}"#) {
+                "ok" => {}
+                // A desk obeys, but cannot vouch for an earlier process until it has run for its longest deadline.
+                "unconfirmed" if text.contains("deadline") => {}
+                other => panic!("{other}"),
+            }
         };
         std::thread::scope(|scope| (1..=3).for_each(|it| _ = scope.spawn(move || release(it))));
         eventually("no desk has a crane", || terminal.modes() == "- - -");
@@ -336,8 +332,7 @@ fn a_new_watcher_gets_a_keyframe_but_only_the_controllers_rtcp_reaches_the_camer
         let mut bytes = [0; 200];
         camera.set_read_timeout(Some(patience)).unwrap();
         // A stop of this process interrupts the wait, which is not its end.
-        let is_over = |it: &std::io::Result<_>| !matches!(it, Err(it) if it.kind() == std::io::ErrorKind::Interrupted);
-        let len = std::iter::repeat_with(|| camera.recv(&mut bytes)).find(is_over)?.ok()?;
+        let len = super::receive(&camera, &mut bytes).ok()?;
         Some(bytes[..len].to_vec())
     };
     // Those of the set-up.

@@ -27,7 +27,7 @@ fn driven_terminal() -> Option<(Terminal, UdpSocket)> {
     plc.set_read_timeout(Some(TIMEOUT)).unwrap();
     terminal.assign(1, "control");
     write(3);
-    (0..3).for_each(|_| _ = plc.recv(&mut []).unwrap());
+    (0..3).for_each(|_| _ = super::receive(&plc, &mut []).unwrap());
     Some((terminal, plc))
 }
 
@@ -100,7 +100,7 @@ fn a_crane_gets_the_last_numbers_of_a_desk_that_returns_after_another_has_driven
     run("nft delete table inet cut");
     terminal.assign(2, "control");
     plc.send_to(b"right", "127.0.0.1:7424").unwrap();
-    plc.recv(&mut []).unwrap();
+    super::receive(&plc, &mut []).unwrap();
     terminal.desks[0] = terminal.port.0.start(&format!("endpoint {DESK}"));
     terminal.host.wait_for(is_the_rest);
     terminal.assign(1, "control");

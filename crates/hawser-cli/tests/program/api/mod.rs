@@ -1,5 +1,6 @@
 //! The HTTP API, as `curl` and the commands use it, with the certificates that `docs/api.md` makes.
 
+mod arrivals;
 mod assignments;
 mod certificates;
 mod control;
@@ -17,7 +18,8 @@ mod preconditions;
 mod refusals;
 mod rights;
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
+use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -162,6 +164,16 @@ impl Iterator for Events {
     fn next(&mut self) -> Option<Event> {
         let data = self.lines.find_map(|it| Some(it.ok()?.strip_prefix("data: ")?.to_owned()))?;
         Some(data.parse::<Line>().unwrap().event)
+    }
+}
+
+/// A stop of this process interrupts a call that has a time limit.
+fn receive(socket: &UdpSocket, bytes: &mut [u8]) -> io::Result<usize> {
+    loop {
+        match socket.recv(bytes) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
     }
 }
 

@@ -150,7 +150,7 @@ fn a_client_does_not_wait_for_the_handshakes_of_another_address() {
     client.write_all(&hello[..len]).unwrap();
     client.set_read_timeout(Some(TIMEOUT)).unwrap();
     services[1].signal(super::Signal::CONT);
-    assert_eq!(client.read(&mut [0]).unwrap(), 1);
+    client.read_exact(&mut [0]).unwrap();
     let answered = flood.iter().filter(|it| it.peek(&mut [0]).is_ok_and(|len| len > 0)).count();
     assert!(answered < FLOOD * 3 / 4, "it has waited for {answered}");
 }

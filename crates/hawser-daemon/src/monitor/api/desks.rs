@@ -74,8 +74,8 @@ pub(super) async fn assign(
     let (arrival, by) = (by.caller.arrival, by.acting_for(operator.clone())?);
     let (may_displace, may_end_drive) = (by.may_change_desk(), by.may_end_drive(Some(&crane)));
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
-        let listed_at = precondition(listed_at)?;
-        let times = (arrival.of_dated(hawser::now(), listed_at), arrival.start_by(Some(listed_at)));
+        let listed_at = Some(precondition(listed_at)?);
+        let times = (arrival.given(hawser::now(), listed_at), arrival.start_by(listed_at));
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         (desk.waiting, desk.unconfirmed) = (false, false);
@@ -102,7 +102,7 @@ pub(super) async fn release(
 ) -> Result<Response, Problem> {
     let Unassign { listed_at, operator } = parse(&body)?;
     let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
-    let given = arrival.connected_after.map(|_| arrival.of_release(hawser::now(), listed_at));
+    let given = arrival.connected_after.map(|_| arrival.given(hawser::now(), listed_at));
     let by = by.acting_for(operator)?;
     let may_end_drive = by.may_end_drive(None);
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {

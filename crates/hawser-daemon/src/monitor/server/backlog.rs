@@ -5,22 +5,14 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 use std::os::fd::AsFd;
-use std::time::Duration;
 
-use hawser::now;
-use hawser_proto::{Time, TimeDelta};
+use hawser_proto::Time;
 use rustix::event::PollFlags;
 
+use super::lookout::{LOOK_EVERY, Lookout};
 use super::{is_quiet, next};
 
-/// An idle listener is looked at this often, so a connection is taken to be at most so much older than it is.
-const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// A client repeats a SYN that has had no answer after this long, and then after at most twice as long each time.
-const FIRST_RETRY: TimeDelta = TimeDelta::from_secs(1);
-/// A client waits no longer for its answer.
-const PATIENCE: TimeDelta = TimeDelta::from_secs(5);
 /// Linux's own default. The queue holds one more.
 pub const LENGTH: usize = 4_096;
 
@@ -29,9 +21,7 @@ pub struct Backlog {
     /// When the queue was last empty, and when each connection has left it since. Under a flood it is never empty,
     /// but a connection has still entered it only after the one that was a whole queue ahead.
     times: VecDeque<Time>,
-    looked_at: Time,
-    /// The last time for which this process stood still for so long that a client would repeat its SYN.
-    stall: Option<Range<Time>>,
+    pub lookout: Lookout,
 }
 
 impl Backlog {
@@ -39,22 +29,7 @@ impl Backlog {
     pub fn of(listener: &impl AsFd, started: Time) -> Self {
         // It cannot fail for a socket that listens already.
         rustix::net::listen(listener, LENGTH as i32).ok();
-        Self { times: [started].into(), looked_at: now(), stall: None }
-    }
-
-    /// The start of the last stall, if a client that tried to connect in that could come only now.
-    pub fn recent_stall(&self) -> Option<Time> {
-        let &Range { start, end } = self.stall.as_ref()?;
-        (self.looked_at < end + (end - start + FIRST_RETRY).min(PATIENCE)).then_some(start)
-    }
-
-    fn look(&mut self) -> Time {
-        let now = now();
-        if now - self.looked_at > FIRST_RETRY {
-            self.stall = Some(self.looked_at..now);
-        }
-        self.looked_at = now;
-        now
+        Self { times: [started].into(), lookout: Lookout::new() }
     }
 
     /// The next connection, and a time before which it was not made.
@@ -64,13 +39,12 @@ impl Backlog {
         accept: impl Fn() -> F,
     ) -> (T, Time) {
         loop {
-            let now = self.look();
+            let now = self.lookout.look();
             if is_quiet(listener, PollFlags::IN) {
                 self.times.clear();
                 self.times.push_back(now);
             }
             if let Ok(accepted) = tokio::time::timeout(LOOK_EVERY, next(&accept)).await {
-                self.look();
                 let made_after = self.times[0];
                 if self.times.len() > LENGTH {
                     self.times.pop_front();
@@ -85,6 +59,8 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use std::os::unix::net::{UnixListener, UnixStream};
+
+    use hawser::now;
 
     use super::*;
 
