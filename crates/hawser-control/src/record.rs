@@ -121,6 +121,11 @@ impl Record {
         Some(((driver.desk, self.desks[&driver.desk]), terms))
     }
 
+    /// Whether a desk drives directly, or may begin to with no further word of a host.
+    pub fn allows_drive(&self, now: Time) -> bool {
+        self.direct_driver().is_some() || self.offered(now).is_some()
+    }
+
     /// A desk has proved this grant. Returns whether that makes it the driver, which it does once at most.
     pub fn commit(&mut self, now: Time, grant: Grant) -> bool {
         let is_offered = self.offered(now).is_some_and(|it| it.0.1 == grant);

@@ -91,10 +91,12 @@ impl Merge {
         self.pass(held.iter(), start, first.after(next), to);
     }
 
-    /// The crane has sent its driver so many.
+    /// The crane has sent its driver so many. It says that only of an epoch with no message, so one that has come is newer.
     pub fn set_told(&mut self, told: Count, to: &impl Onward) {
-        self.follow_run(told, to);
-        self.told = Some(told);
+        if self.next == 0 {
+            self.follow_run(told, to);
+            self.told = Some(told);
+        }
     }
 
     fn follow_run(&mut self, new: Count, to: &impl Onward) {
@@ -276,6 +278,18 @@ mod tests {
             }
             assert_eq!(to.0.take(), [Some(35), None][usize::from(!has_copy)..]);
         }
+    }
+
+    /// That word has been overtaken by the messages, and their count is still on its way.
+    #[test]
+    fn an_old_word_that_the_messages_go_elsewhere_gives_no_copy_a_place() {
+        let (mut merge, to) = (Merge::default(), &Numbers::default());
+        own(&mut merge, 0..2, 5, to);
+        merge.set_told(place(4), to);
+        copy(&mut merge, 4, to);
+        merge.set_first(at(0), place(5), to);
+        own(&mut merge, 2..3, 5, to);
+        assert_eq!(to.0.take(), [Some(5), Some(6), Some(7)]);
     }
 
     #[test]

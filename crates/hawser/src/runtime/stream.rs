@@ -494,6 +494,8 @@ impl<'a> Dispatcher<'a> {
             if self.spells.is_of_drive && stream.direction == Direction::Send {
                 stream.follow_refused(self.adapters);
                 stream.awaits_switch.set(true);
+            } else if connection.record().is_some_and(|it| it.allows_drive(now())) {
+                stream.follow_refused(self.adapters);
             }
         }
     }

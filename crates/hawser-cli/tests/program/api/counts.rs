@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -13,8 +13,9 @@ use serde_json::Value;
 use super::following::INVENTORY;
 use crate::accounts::status;
 use crate::background::Background;
-use crate::fixture::{Fixture, Service};
+use crate::fixture::{Fixture, Program, Service};
 use crate::namespace::{in_own_network, run};
+use crate::proxy::Proxy;
 use crate::stalls::Stalls;
 
 const FILES: [&str; 6] = [
@@ -363,6 +364,38 @@ fn a_recorder_keeps_its_epoch_through_every_switch_between_a_crane_and_the_copie
     }
     assert_eq!(site.lines(RECORDER, "new_epoch").len(), 1);
     site.expect_every_number_once();
+}
+
+/// The host's stop ends the crane's epoch, and the crane refuses pictures until the desk reaches it. The recorder's epoch
+/// goes on with that desk's copy.
+#[test]
+fn a_recorder_gets_numbers_for_the_pictures_between_a_hosts_stop_and_the_start_of_a_drive() {
+    let inventory = INVENTORY.replace("takeover_after = \"1s\"", "").replace("ROUTE", "direct");
+    let Some(mut site) = Site::start(&inventory) else { return };
+    let [front, relay] = [7101, 7100].map(|port| ([127, 0, 0, 1], port).into());
+    let (gate, (calls, has_called), (opens, is_open)) =
+        (Proxy::start(front, relay), mpsc::channel(), mpsc::channel::<()>());
+    gate.filter(move |_, _| calls.send(()).is_err() | is_open.recv().is_err());
+    site.fixture.edit("fleet/desks/desk-0001.toml", ":7100", ":7101");
+    site.reload(&[FIRST_DESK]);
+    let words = format!("desk control desk-0001 crane-0007 --pid {}", site.nodes[NORTH].pid());
+    let mut commands = Vec::new();
+    eventually("the desk calls its crane", || {
+        commands.push(Program(site.fixture.command(&words).spawn().unwrap()));
+        has_called.recv_timeout(Duration::from_secs(3)).is_ok()
+    });
+    let has_one_epoch = site.lines(CRANE, "epoch_ended").is_empty()
+        && site.lines(RECORDER, "epoch_ended").is_empty();
+    read(&site.recording);
+    thread::spawn(move || {
+        thread::sleep(Duration::from_millis(20));
+        drop(opens);
+    });
+    site.nodes[NORTH].stop(Signal::TERM);
+    site.nodes[RECORDER].stop(Signal::TERM);
+    let last = read(&site.recording).last().map_or(0, |it| it / 2);
+    let numbers = site.sum(RECORDER, "epoch_ended", "next");
+    assert!(last < numbers || !has_one_epoch, "picture {last} came among {numbers} numbers");
 }
 
 /// The crane stands still, so it reads that the desk has closed the stream, and finds the pictures in one turn.
