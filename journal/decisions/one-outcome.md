@@ -11,9 +11,9 @@ The first sender numbers each message once. Whoever reads last says how far it h
 
 | who knows | what | where it outlasts a crash | who subtracts |
 | --- | --- | --- | --- |
-| a sender | each epoch's unconfirmed numbers, and the peer that is owed them | eight notes (`runtime/ends.rs`) | the receiver, at the Earlier frame |
+| a sender | each epoch's unconfirmed numbers, and the peer that is owed them | eight notes, and four for each far end (`runtime/ends.rs`) | the receiver, at the Earlier frame |
 | a program that sends on a ring | its last number | the program | its next service raises the sender's end |
-| a receiver | how far it has reported each epoch, and its place in a desk's count | eight notes | itself |
+| a receiver | how far it has reported each epoch, and its place in a desk's count | the same | itself |
 | a receiver | that it has had no epoch in a session | four notes | itself, from zero |
 | a program that reads a ring | its last number | the program | its next service |
 | a linked program | its last send, and each run that it has not read | notes (`endpoint/cursor.rs`) | its next run |
@@ -37,9 +37,8 @@ A receiver raises its note only after the report has gone to the adapter, so a c
 
 - **Hosts still keep some books.** `Queue::miss` puts a reloaded sender's last losses at the start of the next epoch, where a reader of plain frames gets them, and the Ended frame brings those in time for that.
   `carried.rs` covers a desk that crashes, and an epoch that ends before its count has come. To delete them would take frames from programs that read them today.
-- A desk's last commands can still get no number: [KL6](../bugs/open/KL6-a-removed-direct-drivers-commands-get-no-number.md) and [KL7](../bugs/open/KL7-a-crane-that-boots-under-a-desk-logs-no-doubt.md).
-- A displaced direct driver can be told that it lost video that it has had ([KL13](../bugs/open/KL13-a-displaced-driver-is-told-that-it-lost-what-it-has-had.md)), and a paused reader of a ring can miss an epoch that only the log names ([KL14](../bugs/open/KL14-a-paused-reader-is-not-told-of-an-epoch-between-restarts.md)).
-- A sender that boots, or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
+- A displaced direct driver can be told that it lost video that it has had ([KL13](../bugs/open/KL13-a-displaced-driver-is-told-that-it-lost-what-it-has-had.md)).
+- A sender that [loses power](../bugs/limits/KL16-a-sender-that-loses-power.md), or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
 - The receiver's list of ends in memory, `last_place.rs` and the marks for "may have more" are gone.
 
 ## The outside checker
