@@ -43,7 +43,8 @@ groups:
       # A crane has one `id` at all its centres, and whichever has control serves it. Where several connections share a name,
       # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst. A host of c538f867 gives no `id`.
       #
-      # A new crane gets its level from its first whole interval. A crane that has had one, and that no host lists, is out for as long as it is among the fleet's targets.
+      # A new crane of an old host gets its level from its first whole interval.
+      # A crane that has had one, and that no host lists, is out for as long as it is among the fleet's targets.
       - record: peer:hawser_crane_available:ratio4m
         expr: |
           clamp_max(min by (peer) (
@@ -54,6 +55,7 @@ groups:
             and on (peer) (
               peer:hawser_crane_available:ratio4m or peer:hawser_crane_available:ratio30d
                 or last_over_time(hawser_crane_seconds_total{quality="good"}[4m] offset 4m)
+                or (hawser_crane_seconds_total{quality="good"} unless on (job, instance) last_over_time(up[4m] offset 4m))
             )
           or (
             0 * (peer:hawser_crane_available:ratio4m or peer:hawser_crane_available:ratio30d)

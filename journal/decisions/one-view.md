@@ -47,7 +47,7 @@ Wrong guesses:
 
 - The service level still comes from the hosts. So it counts a crane as unavailable while its host is dead, or does not hear its direct driver, although that drives on.
 - A stream with no `rtp` and no `silent_after` that stops is `idle`, and no fault.
-- It does not name [a deaf crane or a desk that has restarted](../bugs/open/VW2-the-view-does-not-name-two-causes.md).
+- It does not name [a deaf crane or a desk that has restarted](../bugs/open/VW2-the-view-does-not-name-a-missing-application.md).
 
 ## The dry run, and names
 

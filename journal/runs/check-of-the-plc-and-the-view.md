@@ -47,7 +47,7 @@ The tests that the new rule replaced or recorded anew were read, and are at leas
 
 | kinder than the truth | state |
 | --- | --- |
-| With no application at the crane, its control is only `lossy` | [VW2](../bugs/open/VW2-the-view-does-not-name-two-causes.md) |
+| With no application at the crane, its control is only `lossy` | [VW2](../bugs/open/VW2-the-view-does-not-name-a-missing-application.md) |
 | A desk that restarts has no crane, and no cause says so | the same |
 | `explain` left out all but its last 20 lines, and did not say so | fixed |
 | `explain` succeeded when no machine answered, and `status` on an empty list | fixed |

@@ -26,7 +26,7 @@ pub(super) struct HostNote {
     /// It wants a copy of what the desk gets directly. The number changes with each new watcher.
     pub copy: Option<u32>,
     /// See [`Board::tell_lacked`](super::board::Board::tell_lacked).
-    pub lacked: Option<u64>,
+    pub lacked: Option<(u16, u64)>,
 }
 
 /// From a desk.

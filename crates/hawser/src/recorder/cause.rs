@@ -178,8 +178,12 @@ impl<'a> Evidence<'a> {
         };
         let around = self.loss_around(&longest);
         let cause = match (of_pause, self.of_losses(longest.ms)) {
-            (Some(Cause::PathsDown), _) if pause_ms < NO_CHANCE_MS && around > LOSSY => {
-                Cause::Unknown
+            (Some(Cause::PathsDown), of_losses) if pause_ms < NO_CHANCE_MS && around > LOSSY => {
+                if of_losses == Cause::PathsLossy {
+                    of_losses
+                } else {
+                    Cause::Unknown
+                }
             }
             (Some(Cause::PathsDown), _) if pause_ms >= NO_CHANCE_MS / 2 && around < LOSSY / 2.0 => {
                 Cause::PathsDown
@@ -217,15 +221,19 @@ impl<'a> Evidence<'a> {
         let mean = lacking.iter().map(|it| it.min(1.0)).sum::<f64>() / lacking.len() as f64;
         let absent_ms = sum(&steps[end..steps.len().min(end + 2)], |it| it.absent_ms);
         // A cut makes one silence, and heavy loss makes many.
-        let stands_out = ms * 3 > self.total(|it| it.unheard_ms) * 2 || ms >= NO_CHANCE_MS;
-        match direction {
-            _ if are_late => Some(Cause::PathsSlow),
-            _ if least > CUT[0] && mean > CUT[1] => {
-                (were_dark && stands_out).then_some(Cause::PathsDown)
-            }
-            _ if least > INTACT[0] || mean > INTACT[1] => None,
-            Direction::Receive if absent_ms * 2 > ms => Some(Cause::PeerStalled),
-            _ => (ms >= self.deadline_ms).then_some(Cause::PathsSlow),
+        let stands_out = were_dark && ms * 3 > self.total(|it| it.unheard_ms) * 2;
+        // A peer that is stopped between writing and sending its packets sends a few late ones first.
+        let was_absent = direction == Direction::Receive && absent_ms * 2 > ms;
+        if are_late && !was_absent {
+            Some(Cause::PathsSlow)
+        } else if least > CUT[0] && mean > CUT[1] {
+            (stands_out || ms >= NO_CHANCE_MS).then_some(Cause::PathsDown)
+        } else if least > INTACT[0] || mean > INTACT[1] {
+            None
+        } else if was_absent {
+            Some(Cause::PeerStalled)
+        } else {
+            (ms >= self.deadline_ms).then_some(Cause::PathsSlow)
         }
     }
 
@@ -258,10 +266,11 @@ impl<'a> Evidence<'a> {
             false => (Direction::Send, outwards),
         };
         let paths = Vec::from_iter(self.working(direction));
-        let all_at_once = |fails: &dyn Fn(Packets) -> bool| {
-            let mut pairs = self.within.clone().skip(1).filter(|_| !paths.is_empty());
-            pairs.any(|end| paths.iter().all(|path| fails(path[end - 1].merged(path[end]))))
+        let times_all = |fails: &dyn Fn(Packets) -> bool| {
+            let pairs = self.within.clone().skip(1).filter(|_| !paths.is_empty());
+            pairs.filter(|&end| paths.iter().all(|it| fails(it[end - 1].merged(it[end])))).count()
         };
+        let all_at_once = |fails: &dyn Fn(Packets) -> bool| times_all(fails) > 0;
         let is_late = |it: Packets| f64::from(it.delay_ms) >= self.deadline_ms as f64 * LATE;
         let is_lossy = |it: Packets| {
             f64::from(it.missing) > (f64::from(it.arrived) + f64::from(it.missing)) * LOSSY
@@ -284,7 +293,7 @@ impl<'a> Evidence<'a> {
             // A message is also late if this end is held up while it hands that over.
             let has_stalled = self.total(|it| it.stalled_ms) * 2 > self.gap_ms();
             if has_stalled || all_at_once(&is_late) { Cause::Unknown } else { Cause::Undelivered }
-        } else if all_at_once(&is_late) {
+        } else if times_all(&is_late) * 2 > times_all(&|it| is_lossy(it) && !is_late(it)) {
             Cause::PathsSlow
         } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {
             if has_holes { Cause::PathsLossy } else { Cause::Unknown }

@@ -175,9 +175,13 @@ fn a_rolling_upgrade_needs_no_command_for_a_desk() {
     for mut site in Site::each() {
         site.confirm(NORTH, "drain --console");
         site.expect(Some(1), &[1, 3]);
-        site.await_list(NORTH, "desk-0003 has no crane");
+        site.await_list(NORTH, "desk-0003 has a crane at another host");
         // Any host that hears a direct driver knows what it does.
-        let has = if site.is_direct { "controls crane-0007 for \"Ada\"" } else { "has no crane" };
+        let has = if site.is_direct {
+            "controls crane-0007 for \"Ada\""
+        } else {
+            "has a crane at another host"
+        };
         site.await_list(NORTH, &format!("desk-0001 {has}"));
         site.hosts[NORTH].stop(Signal::TERM);
         site.restart(NORTH);
@@ -302,7 +306,7 @@ fn a_host_that_was_cut_off_and_has_dropped_the_crane_from_its_file_ends_no_drive
         site.fixture.write(HOSTS[NORTH], &Vec::from_iter(others).join("[[peer]]"));
         assert!(site.hosts[NORTH].reload().unwrap().stopped > 0);
         crate::namespace::run("nft delete table inet cut");
-        site.await_list(NORTH, "desk-0001 has no crane");
+        site.await_list(NORTH, "desk-0001 has a crane at another host");
         site.expect(Some(1), &[1, 3]);
     }
 }

@@ -209,7 +209,11 @@ impl<C: Copy + Eq> Account<C> {
     /// Those of a gap count as its time, and its last are known only after it. Any others wait until it is clear that they are none.
     fn count_misses(&mut self, now: Time) {
         let is_of_gap = self.gap.is_some_and(|(it, _)| now - it.until.unwrap_or(now) < GRACE);
-        for flow in self.ports.iter_mut().filter(|_| is_of_gap || self.failing.is_none()) {
+        let is_clear = |flow: &Flow| {
+            let may_be_gap = flow.missing.as_ref().is_some_and(|it| now - it.start < GRACE);
+            self.failing.is_none() && !(may_be_gap && flow.direction == Direction::Receive)
+        };
+        for flow in self.ports.iter_mut().filter(|it| is_of_gap || is_clear(it)) {
             let new = flow.life.since(&std::mem::replace(&mut flow.counted, flow.life));
             if !is_of_gap {
                 self.lacks[flow.direction as usize].add(now, flow.hash, &new);

@@ -98,11 +98,12 @@ impl Board {
         others.for_each(|(_, it)| _ = it.books.driver.take_if(|it| it.0 == desk));
     }
 
-    /// For a note to a desk: what its crane has lacked of the commands that pass this host, in microseconds.
-    pub fn tell_lacked(&mut self, now: Time, desk: u16) -> Option<u64> {
-        let books = &mut self.cranes.get_mut(&self.rules.driven(desk)?)?.books;
+    /// For a note to a desk: the crane that it drives through this host, and what that has lacked, in microseconds.
+    pub fn tell_lacked(&mut self, now: Time, desk: u16) -> Option<(u16, u64)> {
+        let crane = self.rules.driven(desk)?;
+        let books = &mut self.cranes.get_mut(&crane)?.books;
         books.told = (books.commands_lacked, now);
-        Some(books.commands_lacked.as_micros())
+        Some((crane, books.commands_lacked.as_micros()))
     }
 
     /// Whether that is due.

@@ -116,6 +116,17 @@ fn seconds(port: &Port) -> [f64; 3] {
     [one.good + other.good, one.bad + other.bad, one.unavailable + other.unavailable]
 }
 
+/// The share of its messages that the worse application has lacked, in each second that the crane's host has rated since then.
+fn lacked_in_each_second(port: &Port, since: Time) -> Vec<f64> {
+    let ends = port.hosts[port.controller()].seconds.iter().filter(|&&it| it > since);
+    let lacked = |end: Time, record: &[Time]| {
+        let had = record.partition_point(|&it| it <= end)
+            - record.partition_point(|&it| it <= end - SECOND);
+        1.0 - (TICK * had as u64).as_secs_f64()
+    };
+    ends.map(|&end| lacked(end, &port.records[0]).max(lacked(end, &port.records[1]))).collect()
+}
+
 /// Plays one fault and the calm around it.
 fn judge(port: &mut Port, fault: Fault, length: TimeDelta) -> Vec<String> {
     let all = |port: &Port| {
@@ -145,21 +156,17 @@ fn judge(port: &mut Port, fault: Fault, length: TimeDelta) -> Vec<String> {
         .for_each(|it| it.incidents.clear());
 
     let [good, bad, unavailable] = [0, 1, 2].map(|it| seconds(port)[it] - counted[it]);
-    let (whole, outage) =
-        ((port.now - began).as_secs_f64(), commands.length().max(picture.length()));
     if fault == Fault::HostStalls {
         // A crane's level is the sum of its hosts' good time, and one that stands still has none.
+        let whole = (port.now - began).as_secs_f64();
         let is_near = (whole - good - TAKEN_OVER).abs() <= 1.0 + PART_SECONDS;
         judge.holds(&format!("{good:.1} s of {whole:.1} are good"), is_near);
         return judge.0;
     }
-    judge.near("the time unavailable", unavailable, outage);
-    let flawed = if fault == Fault::PicturesLossy { length.as_secs_f64() } else { outage };
-    let is_near = (-1.0..=1.0 + PART_SECONDS).contains(&(bad + unavailable - flawed));
-    judge.holds(
-        &format!("{bad:.1} s are bad and {unavailable:.1} unavailable, for {flawed:.1}"),
-        is_near,
-    );
+    let shares = lacked_in_each_second(port, began);
+    let over = |share: f64| shares.iter().filter(|&&it| it > share).count() as f64;
+    judge.near("the time unavailable", unavailable.round(), over(0.5));
+    judge.near("the time not good", (bad + unavailable).round(), over(0.001));
     let unserved = port.hosts[port.controller()].unserved.as_secs_f64();
     judge.near("`desk_gets_nothing`", unserved, picture.length());
     judge.0
@@ -167,7 +174,7 @@ fn judge(port: &mut Port, fault: Fault, length: TimeDelta) -> Vec<String> {
 
 /// The time until a standby has the crane.
 const TAKEN_OVER: f64 = 1.0;
-/// A second is not good if any part of it is not, so the two at the ends of a fault add about so much.
+/// Each host has a second that is not over at the start or at the end.
 const PART_SECONDS: f64 = 1.0;
 
 #[test]

@@ -67,6 +67,8 @@ pub struct Host {
     commands: Lack,
     /// For how long it has had the trouble `desk_gets_nothing`.
     pub unserved: TimeDelta,
+    /// When each of the seconds that it has rated has ended.
+    pub seconds: Vec<Time>,
 }
 
 pub struct Port {
@@ -165,8 +167,8 @@ impl Port {
     pub fn new(is_direct: bool) -> Self {
         let now = Time::from_nanos(1 << 40);
         let host = |contact| {
-            let (hearing, commands, unserved) = Default::default();
-            Host { crane: End::new(now, contact), hearing, commands, unserved }
+            let (hearing, commands, unserved, seconds) = Default::default();
+            Host { crane: End::new(now, contact), hearing, commands, unserved, seconds }
         };
         Self {
             now,
@@ -264,7 +266,11 @@ impl Port {
             host.unserved = host.unserved + TICK;
         }
         host.crane.failures.iter_mut().for_each(|it| it.is_passed_on = true);
+        let rated =
+            |it: &End| Some(it.recorder.seconds()).map(|it| [it.good, it.bad, it.unavailable]);
+        let before = rated(&host.crane);
         host.crane.visit(now);
+        host.seconds.extend((rated(&host.crane) != before).then_some(now));
         if let Some(step) = host.crane.meters[0].take_step() {
             host.commands.add(now, NameHash::of("commands"), step);
         }
