@@ -109,6 +109,41 @@ fn a_host_whose_new_unit_does_not_start_goes_on_with_its_old_one() {
 }
 
 #[test]
+fn a_unit_that_was_stopped_stays_so_if_it_does_not_start() {
+    let office = Office::new();
+    office.succeeds("stop_on crane-0001");
+    office.fails("failing=hawser-endpoint@main; deploy crane-0001", "");
+    assert!(office.units("crane-0001").is_empty());
+}
+
+#[test]
+fn a_machine_that_is_called_by_its_address_is_not_taken_for_one_that_has_left() {
+    let office = Office::new();
+    office.fails("ln -s crane-0002 hosts/10.0.0.2; deploy 10.0.0.2", "cranes/crane-0002.toml");
+    assert_eq!(office.units("crane-0002").len(), 2);
+    office.0.edit("inventory.toml", "'1-2'", "'1'");
+    office.succeeds("hawser fleet inventory.toml --out fleet; deploy 10.0.0.2");
+    assert!(office.units("crane-0002").is_empty());
+}
+
+#[test]
+fn a_stolen_crane_gets_no_file_until_it_has_been_replaced() {
+    let (office, crane) = (Office::new(), ["crane-0001", "cranes/crane-0001.toml"]);
+    let before = office.file_at("crane-0001");
+    for edit in ["revoked_cranes = ['1']", "also_accept_version = 1"] {
+        office.add(edit);
+        office.succeeds("roll_out");
+        office.fails("deploy crane-0001", "stolen");
+        assert!(office.file_at("crane-0001") == before && office.has_its_file(RELAY));
+    }
+    office.succeeds(": >fleet/stolen; roll_out");
+    assert!(office.has_its_file(crane));
+    office.0.edit("inventory.toml", "2100", "2101");
+    office.succeeds("roll_out");
+    assert!(office.has_its_file(crane));
+}
+
+#[test]
 fn no_machine_gets_the_files_of_two_hosts_of_its_name() {
     let office = Office::new();
     let before = office.file_at("a");
@@ -141,14 +176,29 @@ fn the_list_of_a_run_that_is_killed_at_its_end_is_deployed_by_the_next() {
     assert!(office.has_its_file(RELAY) && office.units("crane-0002").is_empty());
 }
 
+/// The commands of the upgrade's step that has these words.
+fn block_with(words: &str) -> String {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let steps = changelog.split_once("### Upgrading from 0.3.0").unwrap().1;
+    steps.split("```").skip(1).step_by(2).find(|it| it.contains(words)).unwrap()[2..].to_owned()
+}
+
+#[test]
+fn the_way_back_from_an_upgrade_keeps_a_revocation() {
+    let office = Office::new();
+    let steps = ["old() {", "divide() {", "old stop_on"].map(block_with).concat();
+    let (theft, back) = ("echo 'revoked_cranes = [\"1\"]' >>inventory.toml", block_with("patch"));
+    office.succeeds(&format!(
+        "OLD_HAWSER=$(command -v hawser) relays=fibre-1\n{steps}\n{theft}\n{back}"
+    ));
+    let relays_file = String::from_utf8(office.file_at("fibre-1").unwrap()).unwrap();
+    assert!(relays_file.contains("below_version"), "{relays_file}");
+}
+
 /// The new program writes keys that the old hosts refuse.
 #[test]
 fn the_old_side_of_an_upgrade_gets_its_files_from_the_old_program() {
     let office = Office::new();
-    let changelog = include_str!("../../../../CHANGELOG.md");
-    let steps = changelog.split_once("### Upgrading from 0.3.0").unwrap().1;
-    let block_with =
-        |words: &str| steps.split("```").find(|it| it.contains(words)).unwrap()[2..].to_owned();
     let functions = block_with("old() {") + &block_with("divide() {");
     let before = office.0.read("fleet/centres/north/a.toml");
     office.0.write("old", "#!/bin/sh\necho \"$@\" >>told\n");

@@ -22,7 +22,7 @@ use super::ports::PortHistory;
 use super::retired::Retired;
 use super::succession::Succession;
 use super::targets::{TARGETS, TargetGroup};
-use super::thefts::{may_mean_a_host, unknown_cranes, unknown_pasts};
+use super::thefts::{may_mean_a_host, newly_stolen, unknown_cranes, unknown_pasts};
 use super::{effects, migration};
 use crate::errln;
 use crate::secrets::{self, Durability};
@@ -361,6 +361,9 @@ impl Ledger {
         self.unlisted = changes.iter().cloned().collect();
         changes.iter().for_each(|(name, _)| self.note_earlier(output, name));
         self.save(output, Durability::Synced)?;
+        if matches!(self.origin, Origin::Kept | Origin::Migrated) {
+            output.add_stolen(newly_stolen(inventory, &self.deployed, &plan.deployment))?;
+        }
         output.remove_temporaries(&plan);
         migration::remove_small_files(output)?;
         output.list_targets(inventory)?;

@@ -72,6 +72,21 @@ pub fn unknown_pasts(
         .collect()
 }
 
+/// The files of the machines that have been stolen since the `old` run, and keep their place in the fleet.
+pub(super) fn newly_stolen(
+    inventory: &Inventory,
+    old: &Deployment,
+    new: &Deployment,
+) -> Vec<String> {
+    let is_new = |it: String| count(&old.thefts, &it) < count(&new.thefts, &it);
+    inventory
+        .machines()
+        .into_iter()
+        .filter(|it| it.names().any(is_new))
+        .map(|it| it.file())
+        .collect()
+}
+
 /// A warning for an operator who revokes a stolen host's cranes, which leaves that host its own key.
 pub fn may_mean_a_host(
     inventory: &Inventory,

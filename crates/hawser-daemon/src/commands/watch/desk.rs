@@ -147,10 +147,10 @@ impl Args {
                 commands.into_iter().map(|it| it.join().expect("a panic has been printed already")),
             )
         });
-        // In a large port some host is always away, and a host that hears the desk has the last word.
-        if self.port.is_some()
-            && outcomes.iter().any(|it| it.0.as_ref().is_ok_and(|it| it.connected))
-        {
+        // In a large port some host is always away, and in an upgrade a machine runs two releases. A host that hears
+        // the desk has the last word.
+        let is_heard = outcomes.iter().any(|it| it.0.as_ref().is_ok_and(|it| it.connected));
+        if is_heard && self.port.is_some() {
             errors.drain(..).for_each(|it| errln!("warning: {it}"));
         }
         // Every host that hears a direct driver lists its crane, but only one can ask that.
@@ -162,6 +162,9 @@ impl Args {
                 Ok(state) => released = Some(state),
                 Err(error) if error.kind() == io::ErrorKind::NotConnected && is_free => {
                     unheard.push(format!("{target}: {error}"));
+                }
+                Err(error) if error.kind() == io::ErrorKind::Unsupported && is_heard => {
+                    errln!("warning: {target}: {error}");
                 }
                 Err(error) => errors.push(format!("{target}: {error}")),
             }
