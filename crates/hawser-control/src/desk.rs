@@ -394,6 +394,11 @@ impl<H: Copy + Ord> Desk<H> {
         }
     }
 
+    /// Whether a host is asking a crane to take it.
+    pub fn is_reserved(&self) -> bool {
+        self.reservation.is_some()
+    }
+
     /// Leaves its crane for good.
     pub fn release(&mut self, cause: Cause) {
         self.give_up(cause);

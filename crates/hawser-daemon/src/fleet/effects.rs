@@ -118,7 +118,7 @@ fn compare(file: &str, texts: [&str; 2]) -> Option<Effects> {
         };
         effects.extend(found.into_iter().map(|it| (it, name.to_owned())));
     }
-    if old.drive.is_some() && new.drive.is_none() {
+    if old.drive.as_ref().map(|it| it.distance) > new.drive.as_ref().map(|it| it.distance) {
         effects.push((Effect::LosesCrane, own.to_owned()));
     }
     Some(effects)

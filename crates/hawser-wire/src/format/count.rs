@@ -3,10 +3,13 @@
 use super::{Reader, flags};
 use crate::DropReason;
 
+const BREAKS: u64 = 0xffff;
+
 /// A place among all the messages that a stream's first sender has numbered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Count {
-    /// That sender's first epoch. Counts of two runs say nothing of each other.
+    /// That sender's first epoch, but for the low 16 bits, which rise with each [break](Self::after_break).
+    /// Counts of two runs say nothing of each other.
     pub run: u64,
     /// How many messages come before. It wraps below zero for an epoch that begins with the losses of an earlier run.
     pub before: u64,
@@ -18,7 +21,17 @@ impl Count {
         Self { before: self.before.wrapping_add(messages), ..self }
     }
 
-    /// By how many messages it is ahead of a place in the same run.
+    /// The same place, once the application may have written messages that nobody has counted. No epoch spans that.
+    pub fn after_break(self) -> Self {
+        Self { run: self.run & !BREAKS | self.run.wrapping_add(1) & BREAKS, ..self }
+    }
+
+    /// Does as [`ahead_of`](Self::ahead_of) does, across any breaks.
+    pub fn counted_since(self, other: Self) -> Option<i64> {
+        Self { run: self.run | BREAKS, ..self }.ahead_of(Self { run: other.run | BREAKS, ..other })
+    }
+
+    /// By how many messages it is ahead of a place in the same run, with no break between them.
     pub fn ahead_of(self, other: Self) -> Option<i64> {
         (self.run == other.run).then(|| self.before.wrapping_sub(other.before).cast_signed())
     }

@@ -1,40 +1,40 @@
 //! A crane's [`Count`] of one stream, in a note, so that its next run goes on with it.
 //!
-//! Its desks then find what a restart has cut off by subtraction, whichever host or drive they had it from. A stream that a
-//! reload starts begins a count of its own: its watchers may keep their epoch, and it does not know what was refused meanwhile.
+//! Its desks then find what a restart has cut off by subtraction, whichever host or drive they had it from. The same
+//! holds for a stream that a reload starts anew.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hawser_proto::{Count, Epoch, Role, Seq};
 
-use super::{Note, NoteKind, Notebook, last_run};
+use super::{Note, NoteKind, Notebook};
 use crate::config::{Direction, PeerSettings, StreamSettings};
 
-/// Its extra words are the count's two, and the process's name. A stream shares it with those of its drives.
+/// Its extra words are the count's two. A stream shares it with those of its drives.
 pub(super) struct NotedCount(Option<Note>);
 
 impl NotedCount {
-    /// There is none unless a crane sends the stream that has a list of consoles, or allows direct drives. It comes with the last run's count.
+    /// There is none unless a crane sends the stream that has a list of consoles, or allows direct drives. It comes with
+    /// the count of the stream that it replaces, which may be still `closing`.
     pub fn open(
         peer: &PeerSettings,
         stream: &StreamSettings,
+        closing: Option<&Self>,
     ) -> Option<(Arc<Self>, Option<Count>)> {
         let is_crane = peer.config.role == Role::Responder
             && (peer.config.handover.is_some() || !peer.drive.is_empty());
         let is_counted =
             is_crane && stream.direction == Direction::Send && stream.switched.is_none();
         let notebook = is_counted.then(|| Notebook::of(peer, stream).part("count"))?;
-        let process = u64::from_be_bytes(*last_run::own()?.first_chunk()?);
         let old = notebook.take(NoteKind::End);
-        // A stream that a reload has replaced has left one too.
-        let last = old.iter().max_by_key(|it| it.place()).filter(|it| it.reader() != 0);
-        let last =
-            last.map(|it| it.extras().map(|it| it.load(Relaxed))).filter(|it| it[2] != process);
+        let all = old.iter().chain(closing.and_then(|it| it.0.as_ref()));
+        let last = all.max_by_key(|it| it.place()).filter(|it| it.reader() != 0);
+        let last = last.map(|it| it.extras().map(|it| it.load(Relaxed)));
         let own =
             Self(notebook.write(NoteKind::End, Epoch(0), Seq(0)..Seq(crate::now().as_nanos())));
-        own.0.as_ref()?.extras()[2].store(process, Relaxed);
-        let last = last.map(|[run, before, _]| Count { run, before }).inspect(|&it| own.set(it));
+        let last = last.map(|[run, before, _]| Count { run, before }.after_break());
+        last.into_iter().for_each(|it| own.set(it));
         Some((own.into(), last))
     }
 

@@ -436,6 +436,29 @@ fn the_copy_follows_a_takeover_and_a_crane_that_stops_while_it_is_driven_tells_i
 }
 
 #[test]
+fn a_driver_and_a_recorder_get_numbers_for_what_a_cranes_reload_cuts_off() {
+    let inventory = INVENTORY.replace("takeover_after = \"1s\"", "");
+    let Some((mut site, _)) = driven_with(&inventory) else { return };
+    site.await_pictures();
+    site.relay.signal(Signal::KILL);
+    site.relay.last_events();
+    let before = site.pictures.load(Relaxed);
+    eventually("the camera has sent more", || site.pictures.load(Relaxed) > before + 50);
+    site.camera = None;
+    site.edit("\"crane\", deadline = \"1s\"", "'crane', deadline = '900ms'");
+    site.reload(&[CRANE]);
+    eventually("its epoch has ended", || {
+        site.lines(CRANE, "epoch_ended").len() == site.lines(CRANE, "new_epoch").len()
+    });
+    site.relay = site.fixture.start(RELAY);
+    let sent = site.sum(CRANE, "epoch_ended", "next");
+    let numbered =
+        |it| site.sum(it, "epoch_ended", "next") + site.sum(it, "lost_after_end", "count");
+    eventually("the recorder has a number for each", || numbered(RECORDER) >= sent);
+    assert_eq!(numbered(RECORDER), sent);
+}
+
+#[test]
 fn a_driver_and_a_recorder_get_numbers_for_what_their_crane_sends_into_a_cut_before_it_restarts() {
     let inventory = INVENTORY.replace("takeover_after = \"1s\"", "");
     let Some((mut site, _)) = driven_with(&inventory) else { return };

@@ -122,9 +122,17 @@ impl Site {
             applications,
             round: 0,
         };
-        let words = format!("desk control desk-0001 crane-0001 --pid {}", site.nodes[HOST].pid());
-        eventually(&words, || site.fixture.command(&words).output().unwrap().status.success());
+        site.control();
         site
+    }
+
+    fn command(&self, words: &str) {
+        let words = format!("{words} --pid {}", self.nodes[HOST].pid());
+        eventually(&words, || self.fixture.command(&words).output().unwrap().status.success());
+    }
+
+    fn control(&self) {
+        self.command("desk control desk-0001 crane-0001");
     }
 
     fn each() -> impl Iterator<Item = Self> {
@@ -262,6 +270,39 @@ fn a_direct_drive_takes_the_deadline_of_its_desks_new_file() {
     eventually("the drive's video has begun anew", || epochs(&site) > before);
     site.expect_drive(1);
     assert_eq!(site.causes(DESK), ["assigned"]);
+}
+
+/// The crane counts on the distance with which the drive began.
+#[test]
+fn a_direct_drive_outlasts_a_longer_distance_and_ends_with_a_shorter_one() {
+    let Some(applications) = Applications::open() else { return };
+    let mut site = Site::start(applications, ("direct", "north-1 = '1-3'"));
+    site.expect_harmless(("\"direct\"", "\"direct\", distance = '2us'"), 1);
+    let effects = site.edit("'2us'", "'1us'");
+    assert!(effects.lines().any(|it| it.contains("lose") && it.contains("desk-0001")), "{effects}");
+    site.command("desk release desk-0001");
+    site.control();
+    site.reload(DESK);
+    eventually("it has lost its crane", || site.causes(DESK).last().unwrap() == "reloaded");
+    site.control();
+    site.expect_drive(1);
+}
+
+#[test]
+fn a_direct_drive_gets_a_new_connection_for_its_hosts_new_min_delay() {
+    let Some(applications) = Applications::open() else { return };
+    let mut site = Site::start(applications, ("direct", "north-1 = '1-3'"));
+    site.expect_drive(1);
+    let epochs = |site: &Site| {
+        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count()
+    };
+    eventually("the log has the first epoch", || epochs(&site) > 0);
+    let before = epochs(&site);
+    site.edit("name = \"a\"", "name = 'a', min_delay = '1us'");
+    site.reload(HOST);
+    eventually("the drive's video has begun anew", || epochs(&site) > before);
+    site.expect_drive(1);
+    assert_eq!(site.causes(DESK).last().unwrap(), "assigned");
 }
 
 #[test]

@@ -6,11 +6,13 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use hawser::runtime::StreamKey;
+use hawser::runtime::{Note, NoteKind, Notebook, StreamKey};
 use hawser_proto::{Count, Epoch, Seq};
 
 /// A host that was out of reach may tell an epoch's last numbers only after further changes.
 const MOST_ENDED: usize = 256;
+/// So many outlast the process. A stream remembers no more of its own.
+const MOST_NOTED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Ended {
@@ -20,6 +22,10 @@ pub(super) struct Ended {
     grant: u64,
     /// The place after all the numbers that the application has had under that grant, if it is known.
     reached: Option<Count>,
+    /// The next run needs these ends, since a stream's own may be ahead of its port's or behind them.
+    notebook: Notebook,
+    /// One for each of the newest `epochs`, with `added..next`. Its reader is twice its index, plus 1 if it is complete.
+    notes: Vec<Note>,
 }
 
 struct End {
@@ -41,6 +47,33 @@ enum Stage {
 }
 
 impl Ended {
+    /// It has the ends that the last run has [saved](Self::save).
+    pub fn open(notebook: Notebook) -> Self {
+        let mut notes = notebook.take(NoteKind::End);
+        notes.sort_by_key(Note::reader);
+        let epochs = notes.iter().map(|note| {
+            let Range { start: Seq(added), end: next } = note.numbers();
+            let stage = if note.reader() % 2 == 1 { Stage::Complete } else { Stage::Apart };
+            End { epoch: note.epoch(), next, added, stage }
+        });
+        Self { epochs: epochs.collect(), grant: 0, reached: None, notebook, notes }
+    }
+
+    /// Call it once the application has been given what has changed them.
+    pub fn save(&mut self) {
+        let mut old = std::mem::take(&mut self.notes);
+        for (index, end) in (0..).zip(self.epochs.iter().take(MOST_NOTED)) {
+            let (own, numbers) =
+                (old.extract_if(.., |it| it.epoch() == end.epoch).next(), Seq(end.added)..end.next);
+            let note =
+                own.or_else(|| self.notebook.write(NoteKind::End, end.epoch, numbers.clone()));
+            self.notes.extend(note.inspect(|it| {
+                it.set(numbers);
+                it.set_reader(2 * index + u32::from(end.stage == Stage::Complete));
+            }));
+        }
+    }
+
     /// Call it as an epoch begins.
     pub fn set_grant(&mut self, grant: u64) {
         if std::mem::replace(&mut self.grant, grant) != grant {
@@ -58,7 +91,7 @@ impl Ended {
     /// What has been lost before the present epoch, which begins at `first`.
     pub fn lost_before(&mut self, first: Count) -> Option<(Epoch, Range<Seq>)> {
         let reached = self.reached;
-        let in_same_run = reached.and_then(|it| first.ahead_of(it));
+        let in_same_run = reached.and_then(|it| first.counted_since(it));
         self.close(if in_same_run.is_some() { Stage::Complete } else { Stage::Apart });
         // All of another run was sent after the last epoch began.
         let gap = in_same_run.or(reached.map(|_| first.before.cast_signed()))?;
@@ -90,6 +123,12 @@ impl Ended {
             .iter_mut()
             .take_while(|it| it.stage == Stage::Counted)
             .for_each(|it| it.stage = stage);
+    }
+}
+
+impl Drop for Ended {
+    fn drop(&mut self) {
+        self.notes.drain(..).for_each(Note::keep);
     }
 }
 
@@ -158,6 +197,21 @@ mod tests {
         assert_eq!(ended.lost_after_end(Epoch(1), Seq(12)..Seq(14)), None);
     }
 
+    /// The port has left the second epoch before its stream did, and has numbered the rest of the first by the count.
+    #[test]
+    fn the_next_run_goes_on_where_the_port_has_stopped() {
+        let notebook = Notebook::default();
+        let mut ended = Ended::open(notebook.clone());
+        ended.add(Epoch(1), Seq(10), Some(count(100)));
+        assert!(ended.lost_before(count(120)).is_some());
+        ended.add(Epoch(2), Seq(3), Some(count(120)));
+        ended.save();
+        drop(ended);
+        let mut ended = Ended::open(notebook);
+        assert_eq!(ended.lost_after_end(Epoch(1), Seq(10)..Seq(20)), None);
+        assert_eq!(ended.lost_after_end(Epoch(2), Seq(5)..Seq(8)), Some(Seq(3)..Seq(8)));
+    }
+
     #[test]
     fn nothing_is_counted_between_two_assignments() {
         let mut ended = Ended::default();
@@ -172,11 +226,11 @@ mod tests {
         let mut ended = Ended::default();
         ended.add(Epoch(1), Seq(10), Some(count(100)));
         assert_eq!(
-            ended.lost_before(Count { run: 8, before: 5 }),
+            ended.lost_before(Count { run: 8 << 16, before: 5 }),
             Some((Epoch(1), Seq(10)..Seq(15)))
         );
         assert_eq!(ended.lost_after_end(Epoch(1), Seq(10)..Seq(12)), Some(Seq(15)..Seq(17)));
-        ended.add(Epoch(2), Seq(10), Some(Count { run: 8, before: 5 }));
-        assert_eq!(ended.lost_before(Count { run: 9, before: -3i64 as u64 }), None);
+        ended.add(Epoch(2), Seq(10), Some(Count { run: 8 << 16, before: 5 }));
+        assert_eq!(ended.lost_before(Count { run: 9 << 16, before: -3i64 as u64 }), None);
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct OwnDrive {
     pub has_news: bool,
     /// The file's when that was last looked at.
     last_distance: Option<TimeDelta>,
+    /// The most that its crane can have been told, and so may count on in the present drive or the next.
+    claimed_distance: Option<TimeDelta>,
     /// The crane of the last drive that it has written in, and the ends of that.
     pub ends: (u16, Vec<End>),
 }
@@ -59,8 +61,16 @@ impl OwnDrive {
     }
 
     /// There is none unless this desk drives directly.
-    pub fn distance(&self) -> Option<TimeDelta> {
+    fn distance(&self) -> Option<TimeDelta> {
         self.file.contents.lock().as_ref().map(|it| it.0.distance)
+    }
+
+    /// That for a note. A host passes it on to a crane only while the desk `is_reserved`.
+    pub fn claim_distance(&mut self, is_reserved: bool) -> Option<TimeDelta> {
+        let (distance, is_bound) = (self.distance(), is_reserved || self.drive.is_some());
+        let former = self.claimed_distance.filter(|_| is_bound);
+        self.claimed_distance = former.max(distance.filter(|_| is_reserved));
+        distance
     }
 
     /// Whether a reload has changed that since the last call.
@@ -140,7 +150,9 @@ impl OwnDrive {
     pub fn is_forbidden(&mut self) -> bool {
         let file = self.file.contents.lock();
         self.has_news |= file.as_ref().map(Arc::as_ptr) != self.told.as_ref().map(Arc::as_ptr);
-        self.drive.is_some() && file.is_none()
+        let is_allowed =
+            file.as_ref().is_some_and(|it| Some(it.0.distance) >= self.claimed_distance);
+        self.drive.is_some() && !is_allowed
     }
 
     /// See [`Adapter::poll_drive`](hawser::runtime::Adapter::poll_drive). The drive is to have a stream for each of the `ports`.

@@ -172,15 +172,17 @@ impl Port {
     fn take_received(&mut self) -> Option<Shown> {
         let shown = self.shown.take_if(|_| self.settings.direction == Direction::Receive)?;
         self.ended.add(shown.epoch, shown.next, shown.first);
+        self.ended.save();
         Some(shown)
     }
 
     /// Takes the place of the shown epoch in the crane's count.
     pub fn set_first(&mut self, first: Count, gateways: &mut impl Adapter) {
-        if self.shown.as_mut().is_some_and(|it| it.first.replace(first).is_none())
-            && let Some((epoch, numbers)) = self.ended.lost_before(first)
-        {
-            gateways.handle_lost_after_end(self.key, epoch, numbers);
+        if self.shown.as_mut().is_some_and(|it| it.first.replace(first).is_none()) {
+            if let Some((epoch, numbers)) = self.ended.lost_before(first) {
+                gateways.handle_lost_after_end(self.key, epoch, numbers);
+            }
+            self.ended.save();
         }
     }
 }

@@ -379,11 +379,13 @@ impl Worker {
             .collect()
     }
 
-    /// At a desk. A connection with the same key goes on, and so do its streams with the same names.
+    /// At a desk. A connection with the same key and claims goes on, and so do its streams with the same names.
     fn set_own_drive(&mut self, wanted: Option<PeerSettings>) -> Result<(), Error> {
         let is_kept = |old: &PeerSettings| {
-            wanted.as_ref().is_some_and(|new| {
-                new.config.key == old.config.key && new.sockets.len() == old.sockets.len()
+            let claims = |it: &PathConfig| (it.min_delay, it.min_delay_back, it.mtu, it.metered);
+            wanted.as_ref().map(|it| (&old.config, &it.config)).is_some_and(|(old, new)| {
+                (&new.key, new.clock_error) == (&old.key, old.clock_error)
+                    && new.paths.iter().map(claims).eq(old.paths.iter().map(claims))
             })
         };
         if let Some(old) = self.own_drive.take_if(|it| !is_kept(it)) {
