@@ -9,6 +9,7 @@ use crate::package::packaging_shell;
 /// The host `$down` is out of reach, and the unit `$failing` does not start.
 const STAND_INS: &str = r#"
     ssh() (
+        set +e
         if [ "$1" = -n ]; then exec </dev/null; shift; fi
         [ "$1" != "${down:-}" ] && mkdir -p "hosts/$1/etc" && cd "hosts/$1" && shift &&
             root=$PWD && eval "$(echo "$*" | sed "s|/etc/hawser|$root/etc|g")"
@@ -130,7 +131,7 @@ fn a_machine_that_is_called_by_its_address_is_not_taken_for_one_that_has_left() 
 fn a_stolen_crane_gets_no_file_until_it_has_been_replaced() {
     let (office, crane) = (Office::new(), ["crane-0001", "cranes/crane-0001.toml"]);
     let before = office.file_at("crane-0001");
-    for edit in ["revoked_cranes = ['1']", "also_accept_version = 1"] {
+    for edit in ["revoked_cranes = ['1']", "keep_alive = '300ms'"] {
         office.add(edit);
         office.succeeds("roll_out");
         office.fails("deploy crane-0001", "stolen");

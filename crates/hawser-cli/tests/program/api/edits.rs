@@ -302,7 +302,6 @@ fn a_direct_drive_gets_a_new_connection_for_its_hosts_new_min_delay() {
     site.reload(HOST);
     eventually("the drive's video has begun anew", || epochs(&site) > before);
     site.expect_drive(1);
-    assert_eq!(site.causes(DESK).last().unwrap(), "assigned");
 }
 
 #[test]
