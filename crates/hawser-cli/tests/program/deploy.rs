@@ -21,7 +21,7 @@ const STAND_INS: &str = r#"
         is-enabled*) [ -e "$root/$unit.enabled" ] && echo enabled ;;
         "enable --now") touch "$root/$unit.enabled" && systemctl restart "$unit" ;;
         enable*) touch "$root/$unit.enabled" ;;
-        *) [ "$unit" != "${failing:-}" ] && touch "$root/$unit.running" ;;
+        *) [ "$unit" != "${failing:-}" ] && touch "$root/$unit.running" && echo "$1" >"$root/verb" ;;
         esac
     }
     . scripts/deploy"#;
@@ -107,6 +107,19 @@ fn a_host_whose_new_unit_does_not_start_goes_on_with_its_old_one() {
         ".key",
     );
     assert_eq!(office.file_at("crane-0001"), before.0);
+}
+
+#[test]
+fn a_second_tunnel_restarts_the_cranes_and_no_host() {
+    let office = Office::new();
+    office.add("tunnel.centre_address = '172.20.255.254/16'");
+    office.add("desks = [{ numbers = '1', may = 'control', address = '127.0.0.1:7409' }]");
+    office.0.edit("inventory.toml", "port_step = 1, centre_gateway_base", "desk_gateway");
+    office.succeeds("roll_out");
+    office.add("desk_tunnel = { crane_address = '172.25.255.254/16', forward = [{ name = 'plc', port = 502 }] }");
+    office.succeeds("roll_out");
+    let verbs = ["crane-0001", "a"].map(|it| office.0.read(&format!("hosts/{it}/verb")));
+    assert_eq!(verbs, ["restart\n", "reload-or-restart\n"]);
 }
 
 #[test]

@@ -73,6 +73,8 @@ pub(super) struct Stream {
     /// The place of a send stream's present or next epoch, unless its messages are another's.
     pub count: Cell<Option<Count>>,
     pub noted_count: Option<Arc<NotedCount>>,
+    /// At a crane: it is a direct drive's.
+    pub is_of_drive: bool,
     pub checked_to: CheckedTo,
     /// It has had no epoch since a switch or the end of a driver's, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
@@ -193,7 +195,20 @@ impl Stream {
     pub fn reach(&self, next: Seq) {
         self.tail.reach(next);
         if let Some((noted, first)) = self.noted_count.as_ref().zip(self.count.get()) {
-            noted.set(first.after(next.0));
+            let epoch = self.is_of_drive.then(|| self.tail.epoch()).flatten();
+            noted.set(first.after(next.0), epoch.map(|it| (it, next)));
+        }
+    }
+
+    /// Adds what an earlier run's drive had not counted. Desks find that at the next epoch, so the present one ends.
+    pub fn raise_count(&self, connection: &mut Connection, epoch: Epoch, next: Seq) {
+        let Some((noted, count)) = self.noted_count.as_ref().zip(self.count.get()) else { return };
+        let lacking = noted.take_lacking(epoch, next);
+        if lacking > 0 {
+            self.count.set(Some(count.after(lacking)));
+            let next = connection.next_number(self.id);
+            self.reach(next.unwrap_or_default());
+            next.into_iter().for_each(|_| connection.finish(now(), self.id, noted.crane));
         }
     }
 
@@ -278,6 +293,7 @@ impl Stream {
 
     /// Its application has given out the numbers before `next` in an epoch that has ended, maybe in another run.
     pub fn raise_end(&self, connection: &mut Connection, epoch: Epoch, next: Seq) {
+        self.raise_count(connection, epoch, next);
         if self.tail.raise_end(epoch, next) {
             connection.tell_earlier_end_soon(now(), (self.id, &self.name), epoch, next);
             self.tell_owed_ends(connection);
@@ -484,7 +500,7 @@ impl<'a> Dispatcher<'a> {
             stream
                 .count
                 .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
-            stream.noted_count.iter().zip(stream.count.get()).for_each(|(noted, it)| noted.set(it));
+            stream.noted_count.iter().zip(stream.count.get()).for_each(|(noted, it)| noted.set(it, None));
             if self.spells.is_of_drive && stream.direction == Direction::Send {
                 stream.follow_refused(self.adapters);
                 stream.awaits_switch.set(true);
@@ -566,6 +582,9 @@ impl<'a> Dispatcher<'a> {
                 stream.count_refused(self.adapters);
                 let first = stream.count.get().unwrap_or(Count { run: epoch.0, before: 0 });
                 stream.count.set(Some(first));
+                // A ring's first sends may never get to a feed.
+                let in_drive = stream.is_of_drive.then_some((epoch, Seq(0)));
+                stream.noted_count.iter().for_each(|it| it.set(first, in_drive));
                 connection.set_count(now(), stream.id, Counted::First(first));
             }
             (ConnectionEvent::EpochEnded { .. }, Direction::Receive, true) => {
