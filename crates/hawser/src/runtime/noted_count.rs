@@ -43,7 +43,8 @@ impl NotedCount {
             (Count { run, before }.after_break(), of_drive)
         });
         let note = notebook.write(NoteKind::End, Epoch(0), Seq(0)..Seq(crate::now().as_nanos()));
-        let own = Self { note, last_of_drive: last.and_then(|it| it.1).into(), crane: peer.number() };
+        let own =
+            Self { note, last_of_drive: last.and_then(|it| it.1).into(), crane: peer.number() };
         last.into_iter().for_each(|(count, of_drive)| own.set(count, of_drive));
         Some((own.into(), last.map(|it| it.0)))
     }

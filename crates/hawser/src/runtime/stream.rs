@@ -500,7 +500,11 @@ impl<'a> Dispatcher<'a> {
             stream
                 .count
                 .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
-            stream.noted_count.iter().zip(stream.count.get()).for_each(|(noted, it)| noted.set(it, None));
+            stream
+                .noted_count
+                .iter()
+                .zip(stream.count.get())
+                .for_each(|(noted, it)| noted.set(it, None));
             if self.spells.is_of_drive && stream.direction == Direction::Send {
                 stream.follow_refused(self.adapters);
                 stream.awaits_switch.set(true);

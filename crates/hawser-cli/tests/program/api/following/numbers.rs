@@ -1,6 +1,8 @@
 //! A crane names the last commands of a drive, and a desk its last pictures, whatever has ended it.
 
-use hawser::Epoch;
+use hawser::{Endpoint, Epoch};
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_testkit::TIMEOUT;
 
 use super::*;
 
@@ -89,4 +91,35 @@ fn a_direct_driver_that_its_hosts_no_longer_hear_tells_the_crane_its_last_number
         );
     }
     site.expect(None, &[3]);
+}
+
+#[test]
+fn a_direct_driver_gets_numbers_for_the_sends_that_wait_in_a_ring_when_its_crane_dies() {
+    let Some(()) = in_own_network() else { return };
+    let scans = "stream = [\n{ name = 'scans', from = 'crane', deadline = '1s', crane_ring = true, \
+        desk_gateway = '127.0.0.1:7404', framed = true, checked = true },";
+    let screen = UdpSocket::bind("127.0.0.1:7414").unwrap();
+    screen.set_nonblocking(true).unwrap();
+    let mut site = Site::start_from(&INVENTORY.replace("stream = [", scans), "direct");
+    let program =
+        Endpoint::attach(site.fixture.runtime_directory().join("crane-0007.sock")).unwrap();
+    let sender = program.peers()[0].sender("scans").unwrap();
+    sender.wait_for_epoch(TIMEOUT).unwrap();
+    site.crane.signal(Signal::STOP);
+    let sent = (0..7).filter(|_| sender.send(b"scan").is_ok()).count() as u64;
+    site.crane.signal(Signal::KILL);
+    site.crane.last_events();
+    site.crane = site.fixture.start(&format!("endpoint {CRANE}"));
+    let (mut buffer, mut numbers) = ([0; 100], 0);
+    eventually("each has a number", || {
+        while let Ok(len) = screen.recv(&mut buffer) {
+            numbers += match Frame::parse(&buffer[..len]).unwrap().body {
+                Body::Message { .. } => 1,
+                Body::Lost(it) | Body::LostAfterEnd(it) => it.end.0 - it.start.0,
+                _ => 0,
+            };
+        }
+        numbers >= sent
+    });
+    assert_eq!(numbers, sent);
 }
