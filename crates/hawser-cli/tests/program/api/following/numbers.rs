@@ -2,7 +2,6 @@
 
 use hawser::{Endpoint, Epoch};
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
-use hawser_testkit::TIMEOUT;
 
 use super::*;
 
@@ -104,22 +103,37 @@ fn a_direct_driver_gets_numbers_for_the_sends_that_wait_in_a_ring_when_its_crane
     let program =
         Endpoint::attach(site.fixture.runtime_directory().join("crane-0007.sock")).unwrap();
     let sender = program.peers()[0].sender("scans").unwrap();
-    sender.wait_for_epoch(TIMEOUT).unwrap();
+    let (mut buffer, mut sent, mut numbers) = ([0; 100], 0, 0);
+    // Returns the numbers so far, and whether a message has come.
+    let mut read = || {
+        let mut has_message = false;
+        while let Ok(len) = screen.recv(&mut buffer) {
+            match Frame::parse(&buffer[..len]).unwrap().body {
+                Body::Message { .. } => (numbers, has_message) = (numbers + 1, true),
+                Body::Lost(it) | Body::LostAfterEnd(it) => numbers += it.end.0 - it.start.0,
+                _ => {}
+            }
+        }
+        (numbers, has_message)
+    };
+    let send = || u64::from(sender.send(b"scan").is_ok());
+    // The desk then has the drive's place in the count.
+    for _ in 0..10 {
+        eventually("a scan comes", || {
+            sent += send();
+            read().1
+        });
+    }
     site.crane.signal(Signal::STOP);
-    let sent = (0..7).filter(|_| sender.send(b"scan").is_ok()).count() as u64;
+    sent += (0..7).map(|_| send()).sum::<u64>();
     site.crane.signal(Signal::KILL);
     site.crane.last_events();
+    read();
     site.crane = site.fixture.start(&format!("endpoint {CRANE}"));
-    let (mut buffer, mut numbers) = ([0; 100], 0);
-    eventually("each has a number", || {
-        while let Ok(len) = screen.recv(&mut buffer) {
-            numbers += match Frame::parse(&buffer[..len]).unwrap().body {
-                Body::Message { .. } => 1,
-                Body::Lost(it) | Body::LostAfterEnd(it) => it.end.0 - it.start.0,
-                _ => 0,
-            };
-        }
-        numbers >= sent
+    eventually("a scan comes again", || {
+        sent += send();
+        read().1
     });
-    assert_eq!(numbers, sent);
+    eventually("each has a number", || read().0 >= sent);
+    assert_eq!(read().0, sent);
 }
