@@ -97,9 +97,9 @@ fn a_direct_driver_gets_numbers_for_the_sends_that_wait_in_a_ring_when_its_crane
     let Some(()) = in_own_network() else { return };
     let scans = "stream = [\n{ name = 'scans', from = 'crane', deadline = '1s', crane_ring = true, \
         desk_gateway = '127.0.0.1:7404', framed = true, checked = true },";
+    let mut site = Site::start_from(&INVENTORY.replace("stream = [", scans), "direct");
     let screen = UdpSocket::bind("127.0.0.1:7414").unwrap();
     screen.set_nonblocking(true).unwrap();
-    let mut site = Site::start_from(&INVENTORY.replace("stream = [", scans), "direct");
     let program =
         Endpoint::attach(site.fixture.runtime_directory().join("crane-0007.sock")).unwrap();
     let sender = program.peers()[0].sender("scans").unwrap();
