@@ -10,4 +10,4 @@ Found by the outside test of the core (a model), on real processes.
 
 **Left.** Nothing was tried, for lack of time. The copy must leave when the message is decoded, and the clock's check must then cover it from that time.
 
-**Test.** `tests/open-bugs/drives/qc8-*.py`, on request.
+**Test.** `tests/open-bugs/drives/qc8-a-steady-latency-starves-a-drives-watchers.py`, on request.

@@ -10,4 +10,4 @@ Found by the outside test of the operator's tools (a model), on machines with sy
 
 **Left.** Nothing was tried, for lack of time. The reload could answer before it saves, and the old file go back only on a refusal.
 
-**Test.** `tests/open-bugs/upgrade/qo15-*.py`, on request.
+**Test.** `tests/open-bugs/upgrade/qo15-a-slow-disk-at-a-reload-leaves-a-host-that-cannot-start.py`, on request.
