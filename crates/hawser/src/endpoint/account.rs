@@ -14,6 +14,7 @@ use crate::runtime::Outcomes;
 use crate::stats::Failures;
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a stream has one, and the worker reads it in place")]
 pub(super) enum Account {
     /// The worker reads it here.
     Linked(Outcomes, Failures, Arc<Uncounted>),
