@@ -211,16 +211,37 @@ pub fn drop_unresolved(machines: impl Iterator<Item = Ipv4Addr>) -> io::Result<(
         if let [address, _, "0x0", _, _, device] = Vec::from_iter(line.split_whitespace())[..]
             && let Some(address) = address.parse().ok().filter(|it| hops.contains(it))
         {
-            let mut link = Link::named(device)?;
-            // `ndmsg`: the family, the index and the state. A failed entry stays, so that a slow answer still counts.
-            let family = [libc::AF_INET as u8, 0, 0, 0];
-            let [low, high] = libc::NUD_FAILED.to_ne_bytes();
-            let mut request = Body([family, link.index.to_ne_bytes(), [low, high, 0, 0]].concat());
-            request.push_address(libc::NDA_DST, address);
-            link.change(libc::RTM_NEWNEIGH, libc::NLM_F_REPLACE, &request)?;
+            let Link { index, mut netlink } = Link::named(device)?;
+            give_up(&mut netlink, index, address)?;
         }
     }
     Ok(())
+}
+
+/// The same for every neighbour, of IPv4 or IPv6. It may wait for that lock.
+pub fn drop_all_unresolved() -> io::Result<()> {
+    let (mut netlink, mut unresolved) = (Netlink::open()?, Vec::new());
+    // `ndmsg` has the index at 4, and the state at 8.
+    let read = |entry: Body<&[u8]>| {
+        let state = u16::from_ne_bytes(*entry.0.get(8..)?.first_chunk()?);
+        let neighbour = (u32_at(entry.0, 4)?, entry.address(libc::NDA_DST)?);
+        (state == libc::NUD_INCOMPLETE).then_some(neighbour)
+    };
+    let all = Body(vec![0; FIXED_PART]);
+    netlink.ask(libc::RTM_GETNEIGH, libc::NLM_F_DUMP, &all, |it| unresolved.extend(read(it)))?;
+    // One may have gone meanwhile, which must not spare the others.
+    let errors = unresolved.into_iter().filter_map(|(at, it)| give_up(&mut netlink, at, it).err());
+    errors.reduce(|first, _| first).map_or(Ok(()), Err)
+}
+
+/// Marks a neighbour as failed. The entry stays, so that a slow answer still counts.
+fn give_up(netlink: &mut Netlink, index: u32, address: IpAddr) -> io::Result<()> {
+    // `ndmsg`: the family, the index and the state.
+    let [low, high] = libc::NUD_FAILED.to_ne_bytes();
+    let mut request =
+        Body([[family(address), 0, 0, 0], index.to_ne_bytes(), [low, high, 0, 0]].concat());
+    request.push_address(libc::NDA_DST, address);
+    netlink.ask(libc::RTM_NEWNEIGH, libc::NLM_F_REPLACE | libc::NLM_F_ACK, &request, |_| ())
 }
 
 /// The router that leads to a machine, or else that machine.

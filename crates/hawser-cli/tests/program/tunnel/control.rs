@@ -812,3 +812,37 @@ fn expect_refusal_after_a_bounce(rule: &str, own: &str, target: &str) {
         panel.send(b"stale").is_err()
     });
 }
+
+#[test]
+fn what_the_cranes_kernel_holds_for_a_silent_neighbour_is_dropped_at_a_change_of_control() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    reaches("desk", "10.50.0.1");
+    let plc = within("plc", || UdpSocket::bind(PLC).unwrap());
+    let send = |host, to: &str, bytes: &[u8]| {
+        let any = if to == PLC { "0.0.0.0:0" } else { "[::]:0" };
+        within(host, || UdpSocket::bind(any).unwrap()).send_to(bytes, to).unwrap();
+    };
+    let neighbour = |address| on("crane", &format!("ip neighbour show {address} dev cabinet"));
+    for version in [4, 6] {
+        on("crane", &format!("sysctl -w net.ipv{version}.neigh.cabinet.mcast_solicit=1000"));
+    }
+    run("ip -n crane address add fd50::2/64 dev cabinet nodad
+        ip -n plc link set cabinet arp off; ip -n crane neighbour flush dev cabinet");
+    send("crane", "[fd50::9]:502", b"hoist");
+    eventually("the crane asks", || {
+        send("desk", PLC, b"hoist");
+        neighbour("10.50.0.1").contains("INCOMPLETE")
+    });
+    port.lose_control("release", "north");
+    assert!(neighbour("fd50::9").contains("FAILED"));
+    run("ip -n plc link set cabinet arp on");
+    port.command("take", "north");
+    plc.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let mut first = [0; 5];
+    eventually("the PLC gets a datagram", || {
+        send("desk", PLC, b"lower");
+        plc.recv(&mut first).is_ok()
+    });
+    assert_eq!(&first, b"lower");
+}
