@@ -29,9 +29,14 @@ impl Refusals {
     }
 
     pub fn note_no_gso(&mut self, to: IpAddr) {
+        self.forbid_gso(to, RETRY_GSO_AFTER);
+    }
+
+    fn forbid_gso(&mut self, to: IpAddr, for_ns: u64) {
         let now = now();
         make_room(&mut self.no_gso, |&until| now < until);
-        self.no_gso.insert(to, now + RETRY_GSO_AFTER);
+        let until = self.no_gso.entry(to).or_default();
+        *until = (now + for_ns).max(*until);
     }
 
     pub fn note_error(&mut self, to: SocketAddr, number: i32) {
@@ -73,7 +78,12 @@ impl Socket {
         refusals.errors.iter().filter(|(_, it)| now < it.1).map(|(&to, it)| (to, it.0)).min()
     }
 
-    /// How many destinations get their datagrams one by one, because their route refuses GSO.
+    /// Sends to this address with no GSO, for at least so many nanoseconds.
+    pub fn send_singly(&self, to: IpAddr, for_ns: u64) {
+        lock(&self.refusals).forbid_gso(to, for_ns);
+    }
+
+    /// How many destinations get their datagrams one by one, because their route refuses or spoils GSO.
     pub fn routes_without_gso(&self) -> usize {
         let now = now();
         lock(&self.refusals).no_gso.values().filter(|&&until| now < until).count()
