@@ -1,6 +1,7 @@
 """The installed package, between real sockets. `from_python.rs` runs this, and gives it an address."""
 
 import asyncio
+import fcntl
 import os
 import pathlib
 import signal
@@ -271,6 +272,24 @@ while getattr(next_event(receiver), "data", None) != b"stop":
             self.addCleanup(os.kill, child, signal.SIGKILL)
         with hawser.Endpoint() as crane:
             crane.add_peer("centre", **settings)
+
+    def test_a_child_keeps_no_lock_of_its_dead_parents_notes(self):
+        program = """
+import hawser, os, sys
+endpoint = hawser.Endpoint("receiver.toml")
+if os.fork() == 0:
+    print(flush=True)
+    sys.stdin.read()
+os._exit(0)"""
+        directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        subprocess.run([os.environ["HAWSER"], "init"], cwd=directory, check=True, stdout=subprocess.DEVNULL)
+        pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=os.environ | dict(RUNTIME_DIRECTORY=directory))
+        with subprocess.Popen([sys.executable, "-c", program], cwd=directory, **pipes) as parent:
+            parent.stdout.readline()
+            self.assertEqual(parent.wait(), 0)
+            [notes] = directory.glob("hawser-notes-*")
+            with notes.open() as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 class Examples(unittest.TestCase):

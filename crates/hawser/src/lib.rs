@@ -56,12 +56,12 @@ mod error;
 
 #[doc(inline)]
 pub use config::{ConfigError, Direction, PathBuilder, PeerBuilder, StreamBuilder};
-#[doc(hidden)]
-pub use endpoint::Loan;
 pub use endpoint::{
     Alarm, Endpoint, Event, Events, Expiry, Message, PathStats, Peer, PeerStats, Receiver,
     RecvError, SendError, Sender, Sent, Stream, StreamStats, TargetRate, generate_key,
 };
+#[doc(hidden)]
+pub use endpoint::{Heir, Loan};
 pub use error::Error;
 #[doc(inline)]
 pub use hawser_proto::{

@@ -38,8 +38,8 @@ const PROMISED_MISSED_PPM: u32 = 1_000;
 
 const NO_NOTES: (Fault, &str) = (
     Fault::StateNotSaved,
-    "there is no room for this service's notes, so a crash would leave messages with no number; \
-     make room in its runtime directory or /dev/shm, and restart it",
+    "there is no room for this service's notes, or another process runs its file, so a crash would leave messages with no \
+     number; make room in its runtime directory or /dev/shm, or stop that process, and restart it",
 );
 
 /// Writes one stream's events to the log.

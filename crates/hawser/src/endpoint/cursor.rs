@@ -2,6 +2,7 @@
 //!
 //! Its worker may be far ahead, as when the program hangs. So however the program ends, its next run reports all between the two.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
 
@@ -13,6 +14,8 @@ use crate::runtime::{Note, NoteKind, Notebook};
 
 /// Beyond so many runs, the oldest is forgotten.
 const MOST_RUNS: usize = 1_024;
+/// Beyond so many items that are lent, the oldest counts as read.
+const MOST_LENT: usize = 1 << 16;
 
 pub(super) struct Cursor {
     notebooks: [Notebook; 2],
@@ -20,6 +23,8 @@ pub(super) struct Cursor {
     read: Option<Note>,
     /// All else that has not been read: the gaps below that, and the rests of earlier epochs. Oldest first.
     runs: Vec<Note>,
+    /// The numbers that a reader which borrows has been given, and has not passed on. They are in its order.
+    lent: VecDeque<(Epoch, Range<Seq>)>,
 }
 
 impl Cursor {
@@ -30,7 +35,7 @@ impl Cursor {
         let notebooks = ["read", "unread"].map(|it| notebook.part(it));
         let [last, mut runs] = notebooks.each_ref().map(|it| it.take(NoteKind::Unread));
         runs.sort_by_key(|note| (ends.iter().position(|it| it.0 == note.epoch()), note.place()));
-        let mut own = Self { notebooks, read: None, runs };
+        let mut own = Self { notebooks, read: None, runs, lent: VecDeque::new() };
         for note in &last {
             let end = ends.iter().find(|it| it.0 == note.epoch());
             end.into_iter().for_each(|&(epoch, end)| own.add(epoch, note.numbers().end..end));
@@ -60,15 +65,39 @@ impl Cursor {
 
     /// Call it just before the program gets the item.
     pub fn follow(&mut self, item: &Item) {
-        match item {
-            Item::Message(header, _) => self.pass(header.epoch, only(header.seq)),
-            Item::Record(Record {
-                epoch, event: StreamEvent::Lost { among: numbers, .. }, ..
-            })
-            | Item::Record(Record { event: StreamEvent::LostAfterEnd(epoch, numbers), .. }) => {
-                self.pass(*epoch, numbers.clone())
-            }
-            _ => {}
+        numbers_of(item).into_iter().for_each(|(epoch, numbers)| self.pass(epoch, numbers));
+    }
+
+    /// The same for a reader that reads ahead of its program. The item is unread until it is [passed on](Self::pass_on).
+    pub fn lend(&mut self, item: &Item) {
+        self.lent.extend(numbers_of(item));
+        self.pass_oldest(self.lent.len().saturating_sub(MOST_LENT));
+    }
+
+    /// The program has had the lent item that begins with this number, and so all before it.
+    pub fn pass_on(&mut self, first: Seq) {
+        self.pass_oldest(
+            self.lent.iter().position(|it| it.1.start == first).map_or(0, |it| it + 1),
+        );
+    }
+
+    /// Returns what is lent, which stays unread.
+    pub fn take_back(&mut self) -> Vec<(Epoch, Range<Seq>)> {
+        let mut runs = Vec::from_iter(self.lent.drain(..));
+        runs.dedup_by(|next, last| {
+            let adjoins = (last.0, last.1.end) == (next.0, next.1.start);
+            last.1.end = if adjoins { next.1.end } else { last.1.end };
+            adjoins
+        });
+        runs
+    }
+
+    fn pass_oldest(&mut self, count: usize) {
+        for _ in 0..count {
+            self.lent
+                .pop_front()
+                .into_iter()
+                .for_each(|(epoch, numbers)| self.pass(epoch, numbers));
         }
     }
 
@@ -103,6 +132,17 @@ impl Cursor {
             }
             self.runs.splice(index..index, below);
         }
+    }
+}
+
+fn numbers_of(item: &Item) -> Option<(Epoch, Range<Seq>)> {
+    match item {
+        Item::Message(header, _) => Some((header.epoch, only(header.seq))),
+        Item::Record(Record { epoch, event: StreamEvent::Lost { among: numbers, .. }, .. })
+        | Item::Record(Record { event: StreamEvent::LostAfterEnd(epoch, numbers), .. }) => {
+            Some((*epoch, numbers.clone()))
+        }
+        _ => None,
     }
 }
 

@@ -49,7 +49,7 @@ use self::origin::Origin;
 pub use self::peer::Peer;
 pub use self::sender::{SendError, Sender, Sent};
 pub use self::stats::{PathStats, PeerStats, StreamStats};
-pub use self::stream::{Loan, Stream};
+pub use self::stream::{Heir, Loan, Stream};
 use crate::Error;
 use crate::config::{ConfigError, EndpointSettings, EndpointSource, PeerBuilder, PeerSettings};
 use crate::ring::SpellReaders;

@@ -8,20 +8,24 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use hawser_io::{SharedMemory, boot_id, open_boot_file, remove_boot_file};
+use hawser_io::{SharedMemory, Uninherited, boot_id, open_boot_file, remove_boot_file};
 
 use super::state::hash;
 
 /// The file grows by so many bytes, which is a multiple of every size of page.
 pub(super) const CHUNK: usize = 64 << 10;
+/// A service's stop gives its streams a second, and its incidents three more.
+const STOP_ENDS_WITHIN: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// It is locked against other processes.
 pub(super) struct NoteFile {
     place: Place,
     file: File,
     /// It is never mapped, since a dead process's mappings would hold the lock until the kernel has freed them.
-    lock: File,
+    lock: Uninherited<File>,
 }
 
 enum Place {
@@ -30,18 +34,30 @@ enum Place {
 }
 
 impl NoteFile {
+    /// Waits while another process has the file, for as long as that can take to stop.
+    pub fn await_last_run(name: &str, state_directory: Option<&Path>) {
+        let (path, began) = (path_on_disk(name, state_directory), Instant::now());
+        let is_in_use = || {
+            let files = path.iter().map(File::open).chain([open_boot_file(name, false)]);
+            files
+                .flatten()
+                .any(|it| matches!(it.try_lock_shared(), Err(fs::TryLockError::WouldBlock)))
+        };
+        while is_in_use() && began.elapsed() < STOP_ENDS_WITHIN {
+            std::thread::sleep(LOOK_EVERY);
+        }
+    }
+
     pub fn open(name: &str, state_directory: Option<&Path>) -> Option<Self> {
         let in_memory = Self::at(Place::Memory(name.into()));
         // A process that runs has it.
         if in_memory.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock) {
             return None;
         }
-        let (in_memory, boot) = (in_memory.ok(), boot_id());
+        let in_memory = in_memory.ok();
         let is_new = in_memory.as_ref().is_none_or(|it| it.chunks() == 0);
         let in_memory = in_memory.and_then(Self::with_room);
-        let path =
-            state_directory.zip(boot).map(|(it, boot)| it.join(format!("{name}-{boot:032x}")));
-        match (in_memory, path) {
+        match (in_memory, path_on_disk(name, state_directory)) {
             (Some(file), Some(path)) if is_new => file.take_over(&path),
             (None, Some(path)) => {
                 remove_those_of_other_boots(&path, name);
@@ -79,7 +95,7 @@ impl NoteFile {
                 .mode(0o600)
                 .open(path),
         };
-        let (lock, file) = (open()?, open()?);
+        let (lock, file) = (Uninherited::of(open()?), open()?);
         lock.try_lock()?;
         Ok(Self { place, file, lock })
     }
@@ -113,7 +129,7 @@ impl NoteFile {
     }
 }
 
-/// A child that has been forked has the same lock.
+/// A child that is just being started has the same lock.
 impl Drop for NoteFile {
     fn drop(&mut self) {
         self.lock.unlock().ok();
@@ -156,6 +172,10 @@ impl Saved {
     }
 }
 
+fn path_on_disk(name: &str, state_directory: Option<&Path>) -> Option<PathBuf> {
+    Some(state_directory?.join(format!("{name}-{:032x}", boot_id()?)))
+}
+
 fn remove_those_of_other_boots(own: &Path, name: &str) {
     let entries = own.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
     let others = entries.filter(|it| it.file_name().to_string_lossy().starts_with(name));
@@ -173,7 +193,8 @@ mod tests {
         let mut first = NoteFile::open(&name, None).unwrap();
         assert!(NoteFile::open(&name, None).is_none(), "it runs");
         let _mapping = first.map(0).unwrap();
-        [first.file, first.lock] = [(); 2].map(|()| File::open("/dev/null").unwrap());
+        let [file, lock] = [(); 2].map(|()| File::open("/dev/null").unwrap());
+        (first.file, first.lock) = (file, Uninherited::of(lock));
         NoteFile::open(&name, None).unwrap().remove();
     }
 

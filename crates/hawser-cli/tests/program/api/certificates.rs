@@ -443,3 +443,24 @@ fn a_random_serial_number_is_revoked_under_every_root_of_its_name() {
     }
     relay.wait_for_stderr(&["api.client_ca", "has the name of two roots"]);
 }
+
+/// All serial numbers are short, and each step has a second of its own.
+#[test]
+fn a_root_that_has_replaced_another_revokes_its_clients_although_that_is_renewed_or_has_left_a_list()
+ {
+    let script = r#"issue() {
+            cp own.key $1-$2.key
+            openssl req -new -key own.key -subj /CN=tos |
+                openssl x509 -req -CA $1.crt -CAkey $1.key -set_serial $2 -extfile extensions >$1-$2.crt
+        }
+        root() { openssl req -x509 -key $1.key -subj /CN=port; }
+        $ec >old.key; root old >old.crt; issue old 1; issue old 2; revoke old; sleep 1
+        $ec >new.key; root new >new.crt; revoke new old-1; sleep 1; root old >renewed.crt"#;
+    let Some((port, relay)) = start_with_lists(script) else { return };
+    for files in ["old.crt old.crl", "renewed.crt", "renewed.crt old.crl"] {
+        port.shell(&format!("cat {files} new.crt new.crl >clients.crt"));
+        relay.reload().expect(files);
+        port.0.refuses(&format!("status {}", as_client("old-1", RELAY)), &["Revoked"]);
+        port.0.run(&format!("status {}", as_client("old-2", RELAY)));
+    }
+}

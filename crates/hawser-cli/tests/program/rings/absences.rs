@@ -53,3 +53,28 @@ fn a_reader_gets_the_numbers_of_the_epochs_between_two_orderly_restarts_once() {
     assert!(matches!(next(&mut receiver), Event::Message(it) if it.seq() == 5));
     assert_eq!(named, epochs[1..].iter().map(|it| (it.0, Vec::from_iter(0..5))).collect());
 }
+
+#[test]
+fn an_endpoint_that_is_opened_again_beside_the_old_handles_names_what_those_have_not_read() {
+    let mut pair = Pair::new(&[("video", "")]);
+    let old = pair.open(CRANE, Kind::Linked);
+    let mut old_receiver = old.peer("peer").unwrap().receiver("video").unwrap();
+    let (_console, sender, _) = pair.sender("video");
+    let epoch = meet(&sender, &mut old_receiver);
+    send(&sender, 0..5, 0);
+    eventually("they arrive", || status(&pair.console).messages.sent == 5);
+    assert_eq!(read(&mut old_receiver, 0..1).lost, []);
+    drop(old);
+
+    let new = Endpoint::open(pair.fixture.path("crane.toml")).unwrap();
+    let (mut receiver, mut named) =
+        (new.peer("peer").unwrap().receiver("video").unwrap(), Vec::new());
+    while named.len() < 4 {
+        if let Event::LostAfterEnd { epoch: of, numbers, .. } = next(&mut receiver) {
+            named.extend(numbers.map(|it| (of, it)));
+        }
+    }
+    assert_eq!(named, Vec::from_iter((1..5).map(|it| (epoch, it))));
+    let rest = std::iter::from_fn(|| old_receiver.try_recv().ok());
+    assert_eq!(rest.filter(|it| matches!(it, Event::Message(_))).count(), 0);
+}

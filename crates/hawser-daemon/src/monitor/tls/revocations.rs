@@ -6,10 +6,10 @@
 //! authority may get a new key (RFC 5280, 6.3.3). Only two roots of one name can be two authorities, and
 //! only a counted serial number can be of both.
 
-use rustls::pki_types::CertificateRevocationListDer;
+use rustls::pki_types::{CertificateRevocationListDer, UnixTime};
 use webpki::{CertRevocationList, OwnedCertRevocationList};
 
-use super::signed::{Certificate, Name, is_signed_by};
+use super::signed::{Certificate, Name, date_of_list, is_signed_by};
 
 /// A serial number of this many bytes is random, so only one certificate has it.
 const RANDOM_SERIAL: usize = 8;
@@ -20,8 +20,9 @@ struct List {
     whole: CertificateRevocationListDer<'static>,
     entries: CertRevocationList<'static>,
     issuer: Name,
-    /// The keys of the other roots of that name for which its counted serial numbers do not hold.
-    spares: Vec<Vec<u8>>,
+    /// The keys of the other roots of that name for which its counted serial numbers do not hold, each with the date
+    /// from which its certificates are spared.
+    spares: Vec<(Vec<u8>, Option<UnixTime>)>,
     /// Neither its signature nor its issuer's name leads to an authority in the file.
     is_stray: bool,
 }
@@ -41,14 +42,17 @@ impl Revocations {
                 && !all.iter().any(|it| is_signed_by(whole, &it.key));
             let mut namesakes = Vec::from_iter(roots.iter().filter(|it| it.subject == issuer));
             namesakes.sort_by_key(|it| it.not_before);
-            // A root may have replaced an older one. It has not if that one still has a list of its own.
             let signer = namesakes.iter().rposition(|it| is_signed_by(whole, &it.key));
-            let spares = namesakes.iter().enumerate().filter(|&(age, root)| {
-                let has_list = || found.iter().any(|it| is_signed_by(it, &root.key));
-                signer.is_some_and(|signer| age > signer || (age < signer && has_list()))
-            });
-            let spares =
-                spares.map(|it| it.1.key.clone()).filter(|it| !is_signed_by(whole, it)).collect();
+            let others = namesakes.iter().enumerate().filter(|it| !is_signed_by(whole, &it.1.key));
+            // The signer may have replaced another key, whose certificate can be renewed at any time. It has not if
+            // that key has made a list since.
+            let spares = Vec::from_iter(others.filter_map(|(age, root)| {
+                let began = Some(namesakes[signer?].not_before);
+                let has_gone_on =
+                    found.iter().any(|it| date_of_list(it) >= began && is_signed_by(it, &root.key));
+                (has_gone_on || age > signer?)
+                    .then(|| (root.key.clone(), began.filter(|_| !has_gone_on)))
+            }));
             lists.push(List { whole: whole.clone(), entries, issuer, spares, is_stray });
         }
         Ok(Self(lists))
@@ -58,7 +62,10 @@ impl Revocations {
     pub fn names(&self, certificate: &Certificate, issuers_key: &[u8]) -> bool {
         self.0.iter().any(|list| {
             let is_spared = certificate.serial.len() < RANDOM_SERIAL
-                && list.spares.iter().any(|it| it == issuers_key);
+                && list
+                    .spares
+                    .iter()
+                    .any(|it| it.0 == issuers_key && it.1 <= Some(certificate.not_before));
             !matches!(list.entries.find_serial(&certificate.serial), Ok(None))
                 && ((list.issuer == certificate.issuer && !is_spared)
                     || is_signed_by(&list.whole, issuers_key))

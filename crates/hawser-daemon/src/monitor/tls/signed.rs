@@ -96,6 +96,12 @@ impl Name {
     }
 }
 
+/// When a list was made.
+pub fn date_of_list(whole: &[u8]) -> Option<UnixTime> {
+    const TIME_TAGS: [u8; 2] = [0x17, 0x18];
+    fields(fields(whole).next()?.whole).find(|it| TIME_TAGS.contains(&it.whole[0]))?.time()
+}
+
 pub fn algorithms() -> &'static [&'static dyn SignatureVerificationAlgorithm] {
     default_provider().signature_verification_algorithms.all
 }

@@ -1,16 +1,14 @@
 //! A desk's own connection to the crane that it drives.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use hawser::config::{DriveSettings, EndpointSettings, PeerSettings, StreamSettings, Switched};
 use hawser::runtime::{PeerKey, StreamKey};
 use hawser_control::{Drive, NOBODY};
-use hawser_proto::{Epoch, Seq, TimeDelta};
+use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 
 use super::super::access::Access;
-use super::super::note::End;
 use super::port::{Port, Stage};
 
 /// What a desk's present file says of direct drives, with one of its hosts. A reload replaces it.
@@ -36,8 +34,6 @@ pub(super) struct OwnDrive {
     pub has_news: bool,
     /// The file's when that was last looked at.
     last_distance: Option<TimeDelta>,
-    /// The crane of the last drive that it has written in, and the ends of that.
-    pub ends: (u16, Vec<End>),
 }
 
 impl DriveFile {
@@ -119,20 +115,6 @@ impl OwnDrive {
             (self.access, self.peer, self.has_news) = (None, None, true);
         }
         is_other
-    }
-
-    /// Notes the end of an epoch of commands. Returns whether its hosts are to be told: if some are `unconfirmed`, or if
-    /// they still repeat an earlier end that the crane has had with this epoch.
-    pub fn note_end(&mut self, stream: &str, epoch: Epoch, unconfirmed: Range<Seq>) -> bool {
-        let (&mut (crane, ref mut ends), next) = (&mut self.ends, unconfirmed.end.0);
-        let has_earlier = ends.iter().any(|it| it.stream == stream && it.crane == crane);
-        let is_news = !unconfirmed.is_empty() || (has_earlier && next > 0);
-        if is_news {
-            let confirmed = Some(unconfirmed.start.0);
-            ends.retain(|it| it.stream != stream);
-            ends.push(End { crane, stream: stream.into(), epoch: epoch.0, confirmed, next });
-        }
-        is_news
     }
 
     /// Call it with that of the host that has the crane.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hawser_proto::Epoch;
+use hawser_proto::{Epoch, Seq};
 
 use super::Stream;
 use crate::endpoint::unread::Header;
@@ -18,6 +18,18 @@ pub struct Loan {
     header: Header,
 }
 
+/// Who tells of what a reader has borrowed and never passed on.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heir {
+    /// It logs the messages of its present epoch, and tells the next program once the stream is [closed](Stream::close).
+    Service,
+    /// The stream's next reader gets all, in this run or the next.
+    NextReader,
+    /// Only the reader itself can.
+    Nobody,
+}
+
 impl Stream {
     /// From now on, the reader must settle each message through its [`Loan`]. That is lost if it lasts for `time` beyond
     /// the deadline. A later call can only lengthen the time.
@@ -26,15 +38,22 @@ impl Stream {
         self.lock().unread.lend_for(time.into());
     }
 
-    /// Makes losses of the messages that are still lent. Returns whether that is left to a service, which logs them and
-    /// tells the next program once the stream is [closed](Self::close).
+    /// Makes losses of the messages that are still lent. Returns who else tells of them.
     #[doc(hidden)]
-    pub fn stop_lending(&self) -> bool {
+    pub fn stop_lending(&self) -> Heir {
         let mut state = self.lock();
-        if state.feed.is_none() {
-            state.unread.stop_lending();
+        if state.feed.is_some() {
+            return Heir::Service;
         }
-        state.feed.is_some()
+        state.unread.stop_lending(now());
+        self.list(&mut state);
+        if state.unread.cursor.is_some() { Heir::NextReader } else { Heir::Nobody }
+    }
+
+    /// The application has been told of the loss that begins with this number.
+    #[doc(hidden)]
+    pub fn note_passed_on(&self, first: u64) {
+        self.lock().unread.cursor.iter_mut().for_each(|it| it.pass_on(Seq(first)));
     }
 }
 
@@ -82,6 +101,9 @@ impl Loan {
             (false, _) => stream.lose(*header),
             (true, true) => stream.settle(|unread| unread.count_late(*header)),
             (true, false) => {}
+        }
+        if lasts {
+            stream.note_passed_on(header.seq.0);
         }
         lasts
     }

@@ -3,6 +3,7 @@
 mod later;
 mod loan;
 mod rings;
+mod successors;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -16,9 +17,8 @@ use hawser_proto::{Checked, ConnectionEvent, Epoch, Seq, Time, TimeDelta, Undeli
 use parking_lot::{Mutex, MutexGuard};
 
 use self::later::Later;
-pub use self::loan::Loan;
+pub use self::loan::{Heir, Loan};
 use super::attached::Feed;
-use super::cursor::Cursor;
 use super::events::Queue;
 use super::sender::Outgoing;
 use super::unread::{Header, Item, Unread};
@@ -411,16 +411,6 @@ impl Stream {
             state.numbered = numbered;
         }
         state.tell(StreamEvent::Connection(event));
-    }
-
-    /// At a linked endpoint: reports what the last run's reader never read, and notes how far this one's has come.
-    pub(super) fn follow_reader(&self, cursor: Cursor) {
-        let mut state = self.lock();
-        for (epoch, numbers) in cursor.never_read() {
-            state.tell(StreamEvent::LostAfterEnd(epoch, numbers));
-        }
-        state.unread.cursor = Some(cursor);
-        self.list(&mut state);
     }
 
     pub(super) fn numbered(&self) -> Option<Seq> {

@@ -90,3 +90,21 @@ fn a_direct_driver_that_its_hosts_no_longer_hear_tells_the_crane_its_last_number
     }
     site.expect(None, &[3]);
 }
+
+#[test]
+fn a_direct_driver_that_restarts_in_a_cut_tells_its_last_number_through_its_host() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let Some(mut site) = in_own_network().map(|()| Site::start("direct")) else { return };
+        site.relay.signal(Signal::KILL);
+        site.relay.last_events();
+        let_it_send(&site.desks[0], "commands");
+        let_it_send(&site.desks[0], "commands");
+        site.desks[0].signal(signal);
+        site.desks[0].last_events();
+        site.desks[0] = site.fixture.start(&format!("endpoint {DESK}"));
+        site.relay = site.fixture.start("relay fleet/relays/fibre-1.toml");
+        site.confirm(NORTH, "take crane-0007");
+        site.confirm(NORTH, "desk control desk-0002 crane-0007");
+        site.crane.wait_for(|it| matches!(it, Event::LostAfterEnd(it) if it.epoch.origin() == 1));
+    }
+}
