@@ -1,7 +1,7 @@
 # A two-way client is never pushed out
 
 **The problem.** In 0.2.0 (a4f87b33) an entry kept 256 clients, and a new one replaced the idlest. With 300 clients and a slow server, 44 replies vanished with no line ([T23](../bugs/fixed/T23-two-way-replies-never-come.md)).
-An epoch's end closed all sockets in one turn, which took 36 ms for 3,072 ([T12](../bugs/open/T12-two-way-ports-of-two-endpoints.md)).
+An epoch's end closed all sockets in one turn, which took 36 ms for 3,072 ([T12](../bugs/fixed/T12-two-way-ports-of-two-endpoints.md)).
 
 | option | outcome |
 | --- | --- |

@@ -24,7 +24,7 @@ The test is `a_request_to_a_broadcast_or_multicast_address_gets_its_reply`, whic
 300 clients asked, and the server answered a second later. 256 replies arrived, and the other 44 were in no line, although the runtime's page promised numbered losses.
 The server's end stops reading a forgotten client's socket, so the kernel discards the reply. No fix was built:
 
-- Since [T12](../open/T12-two-way-ports-of-two-endpoints.md) that socket stays bound for two minutes, and the kernel counts what it discards. Those counts could become numbers. But the sockets belong to the whole process by then, and would have to be tied to their stream, its epoch and its worker again. This is the way left to try.
+- Since [T12](../fixed/T12-two-way-ports-of-two-endpoints.md) that socket stays bound for two minutes, and the kernel counts what it discards. Those counts could become numbers. But the sockets belong to the whole process by then, and would have to be tied to their stream, its epoch and its worker again. This is the way left to try.
 - A higher bound than 256 only moves the case.
 - A numbered loss for each client that is forgotten would be false whenever the server had nothing more to say.
 

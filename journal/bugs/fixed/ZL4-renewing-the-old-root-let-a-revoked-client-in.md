@@ -8,8 +8,8 @@ Found by the outside test of the gateways' fixes (a model).
 
 **Cause.** A list spared another root of its name, in case both had issued the same serial number.
 
-**Fix.** A serial number of 8 bytes or more is random, so it is revoked under every root of that name.
+**Fix.** A serial number of 8 bytes or more is random, so it is revoked under every root of that name. A shorter one is revoked under each root that the signer may have replaced: one that has made no list since the signer began, and is older or had issued that certificate by then.
 
-**Cost.** A shorter one still spares the other root, since two authorities that count from 1 must not revoke each other's clients. `check`, a start and a reload warn of each such file, and name the remedy.
+**Cost.** A short serial number still spares a root that goes on making lists. Such a file is the same as one with two authorities that both count from 1, and those must not revoke each other's clients. Of two such authorities, one whose last list is older than the other's root can now lose a client. `check`, a start and a reload warn of each such file, and name the remedy.
 
-**Test.** `a_random_serial_number_is_revoked_under_every_root_of_its_name`, which failed before the fix. The script holds in both forms.
+**Test.** `a_random_serial_number_is_revoked_under_every_root_of_its_name` and `a_root_that_has_replaced_another_revokes_its_clients_although_that_is_renewed_or_has_left_a_list`. Both failed before their fix. The script holds in both forms.

@@ -20,7 +20,7 @@ holds an abstract socket, and takes only the ports that were released since it g
 - *Tests.* `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports` was the expected failure. Its server was on loopback, and only stood for another. It now has another address, and so failed before the fix.
   `processes_that_share_no_file_use_no_stand_in_port_again_within_four_minutes` came with the fix.
 
-**Lost files.** A service that has lost its state and its runtime directory, with no boot, now finds its old ports in [the host's table](../open/T12-two-way-ports-of-two-endpoints.md).
+**Lost files.** A service that has lost its state and its runtime directory, with no boot, now finds its old ports in [the host's table](../fixed/T12-two-way-ports-of-two-endpoints.md).
 Left: a state directory that was restored just before a boot, and a reply that is over four minutes late.
 
 ## Up to 0.2.0

@@ -24,6 +24,9 @@ A script gave real players such a source, with the numbers set back by eight amo
 
 Another attempt was to go on from the highest number in the player's RTCP report. But ffmpeg 5.1, reading an SDP file, sent no packet at all while it got 2,426 in 11 s.
 
+**Why the desk alone cannot mend it.** Take two runs that end at the same time, one after 32,768 more packets than the other. The desk then starts in the same state, and any first number is behind in one of them.
+So it must send padding that leads round all numbers, or another machine must keep the number. Its hosts could, from its notes. That was not built.
+
 **The default.** Three fixes have failed, and the case needs a desk that loses disk and memory under a running ffmpeg. So a start with no saved source now logs that its players must be restarted. `a_desk_that_has_lost_its_disk_and_its_memory_sends_from_the_same_port` demands that line.
 
 [The manual](../../../docs/limits.md#known-issues) lists it.

@@ -10,6 +10,7 @@ Status: fixed for a server at 127.x.x.x, and otherwise open
 A late reply to the old flow then reaches nobody, and is not counted as `refused`. A server that admits only 127.0.0.1 gains nothing.
 
 **What is left.** Towards any other server there is one address, so each new flow needs a port that has rested. To close old sockets early would only use up the host's ports, and free them for other programs. Nothing was built for that.
+No fix can be whole: each hand-over needs a rested port for each client, a host has about 28,000, and to use one sooner can give a reply to the wrong client.
 
 **Test.** `ended_epochs_leave_room_for_new_clients_at_addresses_of_their_own` failed before, with the real limit of 4,246 sockets. It now has 300, to spare other tests' ports. `ended_epochs_leave_room_where_no_address_is_spare` is expected to fail.
 

@@ -51,6 +51,32 @@ fn the_replies_that_a_busy_client_has_no_room_for_are_numbered_losses() {
     assert_eq!(read as u64 + lost, 100);
 }
 
+/// The second has a table of the host that the first does not write, as in another container.
+#[test]
+fn an_endpoint_that_shares_no_file_takes_no_port_of_a_neighbour_that_has_stopped() {
+    let Some(()) = network() else { return };
+    run("mount -t tmpfs none /dev/shm && echo 40000 40599 >/proc/sys/net/ipv4/ip_local_port_range");
+    let server = UdpSocket::bind("127.0.0.1:7301").unwrap();
+    server.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let ask = |ends: &Ends, clients: std::ops::Range<u16>| {
+        Vec::from_iter(clients.map(|port| {
+            UdpSocket::bind(("127.0.0.1", port)).unwrap().send_to(b"read", ends.front).unwrap();
+            server.recv_from(&mut []).unwrap().1.port()
+        }))
+    };
+    let first = Ends::towards(TWO_WAY, "127.0.0.1:7301", "5s");
+    let mut used = ask(&first, 20_000..20_050);
+    run("rm /dev/shm/hawser-ports");
+    let second = Ends::towards(TWO_WAY, "127.0.0.1:7301", "5s");
+    used.extend(ask(&first, 20_050..20_100));
+    hawser_testkit::eventually("the second has heard of them", || {
+        let table = std::fs::read("/dev/shm/hawser-ports").unwrap();
+        used.iter().all(|&it| table.as_chunks::<8>().0.get(usize::from(it)) > Some(&[0; 8]))
+    });
+    drop(first);
+    assert!(ask(&second, 20_000..20_100).iter().all(|it| !used.contains(it)));
+}
+
 /// Each pair of ends has its own directories. So it is for two users, and for a service that has lost its files.
 #[test]
 fn an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped() {

@@ -78,3 +78,24 @@ fn an_endpoint_that_is_opened_again_beside_the_old_handles_names_what_those_have
     let rest = std::iter::from_fn(|| old_receiver.try_recv().ok());
     assert_eq!(rest.filter(|it| matches!(it, Event::Message(_))).count(), 0);
 }
+
+#[test]
+fn the_successor_of_a_reader_that_hangs_through_a_reload_is_told_what_that_had_not_read() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, epoch), client) = (pair.sender("video"), pair.client(CRANE, "video"));
+    assert_eq!(client.line(), "epoch");
+    send(&sender, 0..10, 0);
+    client.expect_messages(0..10);
+    client.stop();
+    send(&sender, 10..20, 0);
+    arrive(&pair.crane, 20);
+    pair.rewrite(CRANE, &[("video", "deadline = '21s'")]);
+    pair.crane.reload().unwrap();
+    drop(client);
+    let (_crane, mut receiver) = pair.receiver("video");
+    let told = std::iter::repeat_with(|| next(&mut receiver)).find_map(|it| match it {
+        Event::LostAfterEnd { epoch, numbers, .. } => Some((epoch, numbers)),
+        _ => None,
+    });
+    assert_eq!(told, Some((epoch, 10..20)));
+}

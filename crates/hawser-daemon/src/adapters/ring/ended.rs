@@ -14,9 +14,11 @@ use hawser_proto::{Time, TimeDelta};
 use parking_lot::Mutex;
 
 use super::outflow::Outflow;
-use super::places::{Name, Place, Places};
+use super::places::{Name, Place, Places, Runs};
 
 const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(50);
+/// So many runs of numbers wait for a stream's next application. The log has them in any case.
+const MOST_LEFT: usize = 1_024;
 
 /// There is no map while there is no thread.
 #[derive(Default)]
@@ -65,6 +67,26 @@ impl Places {
         }
     }
 
+    /// What its application has not read of any such ring is for the next application of that name.
+    pub fn note_session_end(&self, session: u64) {
+        for (name, same) in self.ended.0.lock().iter_mut().flatten() {
+            let own =
+                same.iter_mut().filter(|it| it.outflow.holder().is_some_and(|it| it.id == session));
+            let runs = Vec::from_iter(own.flat_map(|it| it.outflow.take_unread_numbers()));
+            if !runs.is_empty() {
+                let mut all = self.left.lock();
+                let left = all.entry(name.clone()).or_default();
+                left.extend(runs);
+                left.truncate(MOST_LEFT);
+            }
+        }
+    }
+
+    /// Offers those numbers to each stream that runs. `take` returns whether it has told them.
+    pub fn offer_left(&self, mut take: impl FnMut(&Arc<Place>, &Runs) -> bool) {
+        self.left.lock().retain(|name, runs| self.find(name).is_none_or(|it| !take(&it, runs)));
+    }
+
     /// The service stops, so each writes its last lines.
     pub fn finish_ended(&self) {
         self.ended.0.lock().iter_mut().for_each(HashMap::clear);
@@ -79,7 +101,7 @@ impl Places {
             let Some(same) = all.as_mut().and_then(|it| it.get_mut(&name)) else { continue };
             same.iter_mut().for_each(|it| it.look(now, self));
             over.extend(same.drain(..same.len().saturating_sub(MOST_ENDED_RINGS)));
-            over.extend(same.pop_front_if(|it| it.until < now));
+            over.extend(same.pop_front_if(|it| it.is_over(now)));
         }
         over.iter().filter_map(|it| it.memory.as_ref()).for_each(StreamMemory::discard);
         let mut all = self.ended.0.lock();
@@ -89,6 +111,11 @@ impl Places {
 }
 
 impl Ended {
+    /// An application that hangs still has its ring, and may be killed much later.
+    fn is_over(&self, now: Time) -> bool {
+        self.until < now && (self.memory.is_some() || !self.outflow.has_unread())
+    }
+
     fn look(&mut self, now: Time, places: &Places) {
         self.outflow.maintain(now);
         let all = self.place.with_inherited(self.outflow.failures());

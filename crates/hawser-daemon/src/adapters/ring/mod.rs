@@ -413,6 +413,18 @@ impl Adapter for RingAdapter {
     }
 
     fn maintain(&mut self, _: &mut Vec<StreamKey>) {
+        self.places.offer_left(|place, runs| {
+            let key = place.location.lock().as_ref().map(|it| it.1);
+            let own = key.and_then(|it| self.streams.get_mut(&it));
+            let Some(entry) = own.filter(|it| Arc::ptr_eq(&it.place, place) && it.inflow.is_none())
+            else {
+                return false;
+            };
+            runs.iter()
+                .cloned()
+                .for_each(|it| entry.outflow.tell(StreamEvent::LostAfterEnd(it.0, it.1)));
+            true
+        });
         for Entry { outflow, inflow, .. } in self.streams.values_mut() {
             outflow.maintain(self.polled_at);
             inflow.iter_mut().for_each(|it| it.intake.maintain());

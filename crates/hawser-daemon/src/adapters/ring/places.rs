@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
@@ -10,7 +11,7 @@ use hawser::ring::{Bell, SpellWord, StreamMemory};
 use hawser::runtime::StreamKey;
 use hawser::stats::Failures;
 use hawser_io::Waker;
-use hawser_proto::Rate;
+use hawser_proto::{Epoch, Rate, Seq};
 use parking_lot::Mutex;
 
 use super::ended::EndedRings;
@@ -30,7 +31,11 @@ pub(super) struct Places {
     pub ended: Arc<EndedRings>,
     /// It waits for the next application of that name.
     unread: Arc<Mutex<HashMap<Name, Unread>>>,
+    /// So do the numbers that applications have left unread in rings that had ended.
+    pub left: Arc<Mutex<HashMap<Name, Runs>>>,
 }
+
+pub(super) type Runs = Vec<(Epoch, Range<Seq>)>;
 
 /// One stream, from its start to its end.
 pub(super) struct Place {

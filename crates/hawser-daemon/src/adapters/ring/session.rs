@@ -104,6 +104,9 @@ impl Session {
         let mut held = Vec::from_iter(held.into_values().chain(replaced.into_values()));
         // The workers have gone then, and the application may still be reading their last records.
         held.retain(|_| !directory.is_stopping.load(SeqCst));
+        if !directory.is_stopping.load(SeqCst) {
+            directory.places.note_session_end(session.id);
+        }
         let_go(directory, &session, held);
         bells.values().for_each(|it| it.0.send(Command::Leave(session.id)));
         drop(bells);

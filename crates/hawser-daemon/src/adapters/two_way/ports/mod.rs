@@ -8,6 +8,7 @@
 //! | [`table`] | in memory: until when each port was in use. It decides whether a port is free |
 //! | [`record`] | on the disk: every port that the table holds, and those that are ready for new flows |
 //! | [`keeper`] | the thread that makes a port ready, once the record has it |
+//! | [`neighbours`] | what endpoints that share no file tell each other |
 //! | [`share`] | how many ports one entry may have |
 //! | [`stand_ins`] | the ports of a process that finds no record |
 //!
@@ -20,6 +21,7 @@
 //! whole host, and takes those that rest there only if it finds no others.
 
 mod keeper;
+mod neighbours;
 mod record;
 mod share;
 mod stand_ins;
@@ -42,6 +44,7 @@ use hawser_proto::{Time, TimeDelta};
 use parking_lot::Mutex;
 
 use self::keeper::Keeper;
+use self::neighbours::Neighbours;
 pub(super) use self::share::PortShare;
 use self::stand_ins::{HEAD_START, StandInPorts};
 use self::table::PortTable;
@@ -74,6 +77,7 @@ pub(crate) struct Ports {
 struct Shared {
     table: PortTable,
     host_table: Option<PortTable>,
+    neighbours: Option<Neighbours>,
     ready: Mutex<VecDeque<u16>>,
     stand_ins: Mutex<StandInPorts>,
 }
@@ -91,6 +95,7 @@ impl Ports {
         let memory = env::var_os("RUNTIME_DIRECTORY").map_or("/dev/shm".into(), PathBuf::from);
         let (ports, mut keeper, wakes) =
             Self::with_keeper(&memory, PortTable::of_host(), state_directory, now())?;
+        Neighbours::listen(&ports.shared)?;
         thread::Builder::new().name("ports".into()).spawn(move || {
             while wakes.recv_timeout(LOOK_EVERY) != Err(RecvTimeoutError::Disconnected) {
                 // After an error no port is made ready, and it is tried again.
@@ -114,6 +119,7 @@ impl Ports {
     ) -> io::Result<(Self, Keeper, mpsc::Receiver<()>)> {
         let shared = Arc::new(Shared {
             table: PortTable::open(memory, now)?,
+            neighbours: host_table.as_ref().and_then(|_| Neighbours::join()),
             host_table,
             ready: Mutex::default(),
             stand_ins: StandInPorts::new().into(),
@@ -233,7 +239,11 @@ impl Ports {
             // It may have been woken already.
             self.wake_keeper.try_send(()).ok();
         }
-        port.filter(|&port| self.shared.set_open_until(port, now + RENEW_EVERY).is_ok())
+        let port =
+            port.filter(|&port| self.shared.set_open_until(port, now + RENEW_EVERY).is_ok())?;
+        drop(ready);
+        self.shared.neighbours.iter().for_each(|it| it.tell(&[port]));
+        Some(port)
     }
 }
 

@@ -1,6 +1,6 @@
 # T12. A two-way reply reaches a client of another endpoint on the host
 
-Status: open for endpoints that share no `/dev/shm`
+Status: fixed for endpoints that run at the same time
 
 **Why it was taken for a limit.** A reply names its client only by an address and a port. The kernel keeps a port from other processes only while a socket has it, and sockets close with their process. Two endpoints that share no file share
 only the kernel. So the one that lives on cannot tell a port that the other has just left from one that was never used. It must use such ports, or serve nobody. That is no proof, since such endpoints still share abstract sockets.
@@ -10,9 +10,12 @@ Sockets [close a few at a time](../../decisions/two-way-clients.md), which ends 
 
 **Endpoints of other users or directories.** The proof was once taken to cover them, but they do share `/dev/shm`. Each now also notes its ports in one table there, and takes a port that rests in it only if it finds no other.
 Any user can write that table, so it only orders the ports, and can shut nobody out. It costs one more read and write for each new client.
-Test: `an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped`, which fails with the old program. Left: two containers on the host's network, each with its own `/dev/shm`.
-They do share abstract sockets, so each could claim blocks of ports there, as O2's stand-in ports are claimed. That changes how every port is chosen, and was not built.
-`tests/open-bugs/run t12` shows it, on request, since it takes over two minutes. In one run 25 of 100 late replies went astray, and in its control none.
+Test: `an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped`, which fails with the old program.
+
+**Containers on the host's network,** each with its own `/dev/shm`, sent 25 of 100 late replies astray. They do share abstract sockets. So each endpoint now tells the others there of each port that it takes, and of all its ports every 5 s (`ports/neighbours.rs`). They note those in their table of the host.
+It costs a thread, and a datagram for each new client and neighbour. Test: `an_endpoint_that_shares_no_file_takes_no_port_of_a_neighbour_that_has_stopped`, which fails with the old program. The script holds.
+
+**What no fix can mend.** An endpoint that starts with its own record just after another container has died finds nothing of that one, in any file or socket. It could only wait for two minutes at each start. A first start has its stand-in ports.
 
 ## Up to 0.2.0
 
@@ -52,5 +55,3 @@ With the bound, the first case again has 1,000 right and none wrong. The neighbo
 **The stall is shorter, but not gone.** In turns on a machine with a load of about 150, it was 44 to 55 ms with no loss in six stops, against 13 to 18 lost with the first form. Under more load, 2 of 3 other stops lost 5 and 12.
 A release build from before T12 stalls for 33 to 39 ms, and lost 54 in one stop of six. The others were dev builds. By reading, most of it is the closing of 3,072 sockets in one turn. It is in the README's known issues.
 No test shows it: virtual time has no sockets, and on real processes the loss depends on the machine's load, so an expected failure would sometimes pass.
-
-[The manual](../../../docs/limits.md#wrong-answers) lists it.
