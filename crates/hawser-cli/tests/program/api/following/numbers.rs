@@ -1,6 +1,7 @@
 //! A crane names the last commands of a drive, and a desk its last pictures, whatever has ended it.
 
-use hawser::Epoch;
+use hawser::{Endpoint, Epoch};
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
 
 use super::*;
 
@@ -107,4 +108,50 @@ fn a_direct_driver_that_restarts_in_a_cut_tells_its_last_number_through_its_host
         site.confirm(NORTH, "desk control desk-0002 crane-0007");
         site.crane.wait_for(|it| matches!(it, Event::LostAfterEnd(it) if it.epoch.origin() == 1));
     }
+}
+
+#[test]
+fn a_direct_driver_gets_numbers_for_the_sends_that_wait_in_a_ring_when_its_crane_dies() {
+    let Some(()) = in_own_network() else { return };
+    let scans = "stream = [\n{ name = 'scans', from = 'crane', deadline = '1s', crane_ring = true, \
+        desk_gateway = '127.0.0.1:7404', framed = true, checked = true },";
+    let mut site = Site::start_from(&INVENTORY.replace("stream = [", scans), "direct");
+    let screen = UdpSocket::bind("127.0.0.1:7414").unwrap();
+    screen.set_nonblocking(true).unwrap();
+    let program =
+        Endpoint::attach(site.fixture.runtime_directory().join("crane-0007.sock")).unwrap();
+    let sender = program.peers()[0].sender("scans").unwrap();
+    let (mut buffer, mut sent, mut numbers) = ([0; 100], 0, 0);
+    // Returns the numbers so far, and whether a message has come.
+    let mut read = || {
+        let mut has_message = false;
+        while let Ok(len) = screen.recv(&mut buffer) {
+            match Frame::parse(&buffer[..len]).unwrap().body {
+                Body::Message { .. } => (numbers, has_message) = (numbers + 1, true),
+                Body::Lost(it) | Body::LostAfterEnd(it) => numbers += it.end.0 - it.start.0,
+                _ => {}
+            }
+        }
+        (numbers, has_message)
+    };
+    let send = || u64::from(sender.send(b"scan").is_ok());
+    // The desk then has the drive's place in the count.
+    for _ in 0..10 {
+        eventually("a scan comes", || {
+            sent += send();
+            read().1
+        });
+    }
+    site.crane.signal(Signal::STOP);
+    sent += (0..7).map(|_| send()).sum::<u64>();
+    site.crane.signal(Signal::KILL);
+    site.crane.last_events();
+    read();
+    site.crane = site.fixture.start(&format!("endpoint {CRANE}"));
+    eventually("a scan comes again", || {
+        sent += send();
+        read().1
+    });
+    eventually("each has a number", || read().0 >= sent);
+    assert_eq!(read().0, sent);
 }
