@@ -81,6 +81,21 @@ fn what_was_sent_to_a_dead_receiver_gets_its_numbers_however_the_sender_goes_on(
 }
 
 #[test]
+fn what_was_sent_to_a_dead_receiver_gets_its_numbers_although_both_ends_rename_their_peer() {
+    let (fixture, reader) = files(None);
+    let (_reader, crane) = (UdpSocket::bind(reader).unwrap(), fixture.start("endpoint crane.toml"));
+    let console = Console::start(&fixture);
+    console.send(3, |it| it.messages.passed_on == 3);
+    drop(crane);
+    console.send(7, |it| it.messages.sent == 10);
+    ["console.toml", "crane.toml"].into_iter().for_each(|it| fixture.edit(it, "'peer'", "'QC-1'"));
+    console.service.reload().unwrap();
+    let told =
+        fixture.start("endpoint crane.toml").wait_for(|it| matches!(it, Event::LostAfterEnd(_)));
+    assert_eq!(told, Event::LostAfterEnd(Numbers { epoch: console.epoch, first: 3, count: 7 }));
+}
+
+#[test]
 fn a_sender_that_stops_for_a_boot_tells_its_last_number_afterwards() {
     let (fixture, reader) = files(None);
     // The crane is another machine, so the boot leaves its notes.
