@@ -1,16 +1,14 @@
 //! A desk's own connection to the crane that it drives.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use hawser::config::{DriveSettings, EndpointSettings, PeerSettings, StreamSettings, Switched};
 use hawser::runtime::{PeerKey, StreamKey};
 use hawser_control::{Drive, NOBODY};
-use hawser_proto::{Epoch, Seq, TimeDelta};
+use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 
 use super::super::access::Access;
-use super::super::note::End;
 use super::port::{Port, Stage};
 
 /// What a desk's present file says of direct drives, with one of its hosts. A reload replaces it.
@@ -36,8 +34,8 @@ pub(super) struct OwnDrive {
     pub has_news: bool,
     /// The file's when that was last looked at.
     last_distance: Option<TimeDelta>,
-    /// The crane of the last drive that it has written in, and the ends of that.
-    pub ends: (u16, Vec<End>),
+    /// The most that its crane can have been told, and so may count on in the present drive or the next.
+    claimed_distance: Option<TimeDelta>,
 }
 
 impl DriveFile {
@@ -60,8 +58,16 @@ impl OwnDrive {
     }
 
     /// There is none unless this desk drives directly.
-    pub fn distance(&self) -> Option<TimeDelta> {
+    fn distance(&self) -> Option<TimeDelta> {
         self.file.contents.lock().as_ref().map(|it| it.0.distance)
+    }
+
+    /// That for a note. A host passes it on to a crane only while the desk `is_reserved`.
+    pub fn claim_distance(&mut self, is_reserved: bool) -> Option<TimeDelta> {
+        let (distance, is_bound) = (self.distance(), is_reserved || self.drive.is_some());
+        let former = self.claimed_distance.filter(|_| is_bound);
+        self.claimed_distance = former.max(distance.filter(|_| is_reserved));
+        distance
     }
 
     /// Whether a reload has changed that since the last call.
@@ -121,20 +127,6 @@ impl OwnDrive {
         is_other
     }
 
-    /// Notes the end of an epoch of commands. Returns whether its hosts are to be told: if some are `unconfirmed`, or if
-    /// they still repeat an earlier end that the crane has had with this epoch.
-    pub fn note_end(&mut self, stream: &str, epoch: Epoch, unconfirmed: Range<Seq>) -> bool {
-        let (&mut (crane, ref mut ends), next) = (&mut self.ends, unconfirmed.end.0);
-        let has_earlier = ends.iter().any(|it| it.stream == stream && it.crane == crane);
-        let is_news = !unconfirmed.is_empty() || (has_earlier && next > 0);
-        if is_news {
-            let confirmed = Some(unconfirmed.start.0);
-            ends.retain(|it| it.stream != stream);
-            ends.push(End { crane, stream: stream.into(), epoch: epoch.0, confirmed, next });
-        }
-        is_news
-    }
-
     /// Call it with that of the host that has the crane.
     pub fn set_access(&mut self, mut access: Access) {
         if self.drive.is_some_and(|it| it.grant == access.grant) {
@@ -150,7 +142,9 @@ impl OwnDrive {
     pub fn is_forbidden(&mut self) -> bool {
         let file = self.file.contents.lock();
         self.has_news |= file.as_ref().map(Arc::as_ptr) != self.told.as_ref().map(Arc::as_ptr);
-        self.drive.is_some() && file.is_none()
+        let is_allowed =
+            file.as_ref().is_some_and(|it| Some(it.0.distance) >= self.claimed_distance);
+        self.drive.is_some() && !is_allowed
     }
 
     /// See [`Adapter::poll_drive`](hawser::runtime::Adapter::poll_drive). The drive is to have a stream for each of the `ports`.
