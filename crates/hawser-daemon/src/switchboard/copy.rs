@@ -61,6 +61,10 @@ impl Copiers {
         self.former.extend(old.map(|it| (it, now() + FORMER_FOR)));
     }
 
+    pub fn has(&self, desk: u16) -> bool {
+        self.iter().any(|it| it == desk)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = u16> {
         self.present.into_iter().chain(self.former.iter().filter(|it| now() < it.1).map(|it| it.0))
     }

@@ -110,8 +110,8 @@ impl Ends {
     }
 
     /// For a desk: gives it those of the crane's streams that it does not have yet, in new epochs. Unless it `drives`, it
-    /// loses those that are only for the driver.
-    pub fn watch(&mut self, crane: &Self, drives: bool) {
+    /// loses those that are only for the driver. It `has_driven` if it may just have had them directly.
+    pub fn watch(&mut self, crane: &Self, drives: bool, has_driven: bool) {
         for (name, output) in &mut self.outputs {
             if output.is_for_driver && !drives {
                 output.unplug();
@@ -125,7 +125,7 @@ impl Ends {
                 output.unplug();
                 match is_reloaded {
                     true => output.queue.end(crane.number, false),
-                    false => output.queue.join(crane.number, source.is_heard()),
+                    false => output.queue.join(crane.number, source.is_heard(), has_driven),
                 }
                 output.plug(source);
             }

@@ -16,6 +16,16 @@ pub struct Count {
 }
 
 impl Count {
+    /// The start of a run, in its first epoch.
+    pub fn first(epoch: u64) -> Self {
+        Self { run: epoch & !BREAKS, before: 0 }
+    }
+
+    /// Whether it comes [after a break](Self::after_break).
+    pub fn has_had_break(self) -> bool {
+        self.run & BREAKS != 0
+    }
+
     /// The place that is so many messages later.
     pub fn after(self, messages: u64) -> Self {
         Self { before: self.before.wrapping_add(messages), ..self }

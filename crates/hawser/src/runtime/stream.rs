@@ -584,7 +584,7 @@ impl<'a> Dispatcher<'a> {
         match (change, stream.direction, stream.is_switched) {
             (ConnectionEvent::NewEpoch(epoch), Direction::Send, false) => {
                 stream.count_refused(self.adapters);
-                let first = stream.count.get().unwrap_or(Count { run: epoch.0, before: 0 });
+                let first = stream.count.get().unwrap_or(Count::first(epoch.0));
                 stream.count.set(Some(first));
                 // A ring's first sends may never get to a feed.
                 let in_drive = stream.is_of_drive.then_some((epoch, Seq(0)));

@@ -366,6 +366,29 @@ fn a_recorder_keeps_its_epoch_through_every_switch_between_a_crane_and_the_copie
     site.expect_every_number_once();
 }
 
+#[test]
+fn a_desk_gets_numbers_for_the_pictures_between_its_watch_its_drive_and_its_next_watch() {
+    let inventory = INVENTORY.replace("takeover_after = \"1s\"", "").replace("ROUTE", "direct");
+    let Some(mut site) = Site::start(&inventory) else { return };
+    let screen = UdpSocket::bind("127.0.0.1:7410").unwrap();
+    screen.set_nonblocking(true).unwrap();
+    let mut pictures = Vec::new();
+    for words in ["watch desk-0001", "control desk-0001", "control desk-0002"] {
+        site.command(NORTH, &format!("desk {words} crane-0007"));
+        let before = pictures.len();
+        eventually("pictures come", || {
+            pictures.extend(read(&screen).into_iter().map(|it| it / 2));
+            pictures.len() >= before + 500
+        });
+    }
+    assert!(pictures.is_sorted_by(|one, next| one < next), "{pictures:?}");
+    site.nodes[FIRST_DESK].stop(Signal::TERM);
+    let numbers = site.sum(FIRST_DESK, "epoch_ended", "next")
+        + site.sum(FIRST_DESK, "lost_after_end", "count");
+    let last = read(&screen).last().map_or(pictures[pictures.len() - 1], |it| it / 2);
+    assert!(numbers > last - pictures[0], "{numbers} numbers from {} to {last}", pictures[0]);
+}
+
 /// The host's stop ends the crane's epoch, and the crane refuses pictures until the desk reaches it. The recorder's epoch
 /// goes on with that desk's copy.
 #[test]

@@ -18,9 +18,9 @@ const MOST_NOTED: usize = 16;
 pub(super) struct Ended {
     /// Newest first.
     epochs: VecDeque<End>,
-    /// That of the newest. Nothing is owed for the time between two assignments.
-    grant: u64,
-    /// The place after all the numbers that the application has had under that grant, if it is known.
+    /// The newest is of this span of time, in all of which the desk is owed its crane's messages.
+    span: u64,
+    /// The place after all the numbers that the application has had in that span, if it is known.
     reached: Option<Count>,
     /// The next run needs these ends, since a stream's own may be ahead of its port's or behind them.
     notebook: Notebook,
@@ -56,7 +56,7 @@ impl Ended {
             let stage = if note.reader() % 2 == 1 { Stage::Complete } else { Stage::Apart };
             End { epoch: note.epoch(), next, added, stage }
         });
-        Self { epochs: epochs.collect(), grant: 0, reached: None, notebook, notes }
+        Self { epochs: epochs.collect(), span: 0, reached: None, notebook, notes }
     }
 
     /// Call it once the application has been given what has changed them.
@@ -75,8 +75,8 @@ impl Ended {
     }
 
     /// Call it as an epoch begins.
-    pub fn set_grant(&mut self, grant: u64) {
-        if std::mem::replace(&mut self.grant, grant) != grant {
+    pub fn set_span(&mut self, span: u64) {
+        if std::mem::replace(&mut self.span, span) != span {
             self.close(Stage::Apart);
         }
     }
@@ -93,8 +93,10 @@ impl Ended {
         let reached = self.reached;
         let in_same_run = reached.and_then(|it| first.counted_since(it));
         self.close(if in_same_run.is_some() { Stage::Complete } else { Stage::Apart });
-        // All of another run was sent after the last epoch began.
-        let gap = in_same_run.or(reached.map(|_| first.before.cast_signed()))?;
+        // All of a new run was sent after the last epoch began. One that has had a break may be older.
+        let of_new_run =
+            reached.filter(|_| !first.has_had_break()).map(|_| first.before.cast_signed());
+        let gap = in_same_run.or(of_new_run)?;
         let (count, last) =
             (u64::try_from(gap).ok().filter(|&it| it > 0)?, self.epochs.front_mut()?);
         let lost = last.next..Seq(last.next.0.saturating_add(count));
@@ -213,12 +215,20 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_counted_between_two_assignments() {
+    fn nothing_is_counted_between_two_spans() {
         let mut ended = Ended::default();
         ended.add(Epoch(1), Seq(10), Some(count(100)));
-        ended.set_grant(1);
+        ended.set_span(1);
         assert_eq!(ended.lost_before(count(200)), None);
         assert_eq!(ended.lost_after_end(Epoch(1), Seq(10)..Seq(12)), Some(Seq(10)..Seq(12)));
+    }
+
+    /// Another process of the crane, with notes of its own, has run in between.
+    #[test]
+    fn an_old_run_that_goes_on_has_lost_nothing() {
+        let (mut ended, old) = (Ended::default(), Count::first(1 << 20).after(500));
+        ended.add(Epoch(1), Seq(10), Some(Count::first(2 << 20)));
+        assert_eq!(ended.lost_before(old.after_break()), None);
     }
 
     #[test]
