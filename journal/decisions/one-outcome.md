@@ -37,7 +37,6 @@ A receiver raises its note only after the report has gone to the adapter, so a c
 
 - **Hosts still keep some books.** `Queue::miss` puts a reloaded sender's last losses at the start of the next epoch, where a reader of plain frames gets them, and the Ended frame brings those in time for that.
   `carried.rs` covers a desk that crashes, and an epoch that ends before its count has come. To delete them would take frames from programs that read them today.
-- A displaced direct driver can be told that it lost video that it has had ([KL13](../bugs/open/KL13-a-displaced-driver-is-told-that-it-lost-what-it-has-had.md)).
 - A sender that [loses power](../bugs/limits/KL16-a-sender-that-loses-power.md), or dies together with its ring's program, cannot tell its last number. Nor can a linked endpoint that has no file.
 - The receiver's list of ends in memory, `last_place.rs` and the marks for "may have more" are gone.
 

@@ -58,6 +58,11 @@ impl Merge {
         self.reached.or(self.told).is_some()
     }
 
+    /// Whether the crane's present epoch brings the messages.
+    pub fn is_from_crane(&self) -> bool {
+        self.first.is_some()
+    }
+
     /// The crane's next epoch goes on with the same numbers.
     pub fn continued(&mut self) -> Self {
         Self { first: None, next: 0, held: Default::default(), ..std::mem::take(self) }
