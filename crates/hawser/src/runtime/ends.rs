@@ -16,7 +16,7 @@ use super::{Note, NoteKind, Notebook};
 const MOST_ENDS: usize = 8;
 /// So many are kept while the notebook is short of room.
 const FEWEST_ENDS: usize = 2;
-/// One epoch tells of so many earlier ones. The next tells the rest.
+/// An epoch tells of so many earlier ones together. The next ones follow once a later message is confirmed.
 pub(super) const MOST_TOLD: usize = 4;
 /// A far end may return after any number of others. So its last ends that have numbers stay too, up to so many in all.
 const MOST_OF_ALL_FAR_ENDS: usize = 256;

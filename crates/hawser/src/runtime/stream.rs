@@ -108,6 +108,7 @@ impl Stream {
 
     /// Tells the connection what the adapter has not handed over. Call it after each round of polling.
     pub fn settle(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
+        self.tell_further_ends(connection);
         self.settle_by(connection, adapters, now, TimeDelta::ZERO);
     }
 
@@ -284,7 +285,14 @@ impl Stream {
         }
     }
 
-    /// Has a send stream's present epoch tell its peer all the ends that this is owed.
+    /// Tells the next ends that its peer is owed, once that has had the last.
+    pub fn tell_further_ends(&self, connection: &mut Connection) {
+        if self.direction == Direction::Send && self.tail.may_owe_more() {
+            self.tell_owed_ends(connection);
+        }
+    }
+
+    /// Has a send stream's present epoch tell its peer the ends that this is owed.
     fn tell_owed_ends(&self, connection: &mut Connection) {
         for end in self.tail.owed() {
             connection.tell_unconfirmed_end(now(), self.id, end);

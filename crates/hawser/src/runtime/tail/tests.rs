@@ -389,3 +389,22 @@ fn an_epoch_that_a_drive_has_not_ended_yet_is_not_put_in_doubt() {
     own.report_unconfirmed(told, |fate, it| reports.push((fate, it)));
     assert_eq!(reports, [(Fate::Lost, Seq(4)..Seq(9))]);
 }
+
+#[test]
+fn one_epoch_tells_all_the_ends_that_it_owes_however_many_no_generation_can_settle() {
+    let (sender, mut told) = (after_a_boot(Direction::Send), BTreeSet::new());
+    for generation in 1..=7 {
+        let epoch = Epoch(generation.into());
+        begin(&sender, epoch);
+        sender.set_address(Address { session: epoch.0, console: Console::FIRST, generation });
+        if generation < 7 {
+            end(&sender, epoch, Seq(3)..Seq(10));
+        }
+    }
+    for next in (1..=3).map(Seq) {
+        told.extend(sender.owed().iter().map(|it| it.epoch));
+        sender.reach(next);
+        sender.confirm(next);
+    }
+    assert_eq!(told, (1..7).collect());
+}
