@@ -10,6 +10,6 @@ Found by the outside test of clients (a model), on real processes.
 
 **Fix.** The frame has the number from when its tally was made.
 
-**Cost.** A check reaches the sender one tally later.
+**Cost.** A check can reach the sender one tally later, which is most of a second on a resting stream.
 
 **Test.** `a_check_never_overtakes_the_losses_that_it_has_found`, which failed before the fix. The script holds.

@@ -680,23 +680,25 @@ fn a_check_never_overtakes_the_losses_that_it_has_found() {
         ends.run(wait, false);
         ends.ends[1].set_undelivered(Undelivered { lost: 30, ..Undelivered::none(epoch) });
         ends.ends[1].set_checked(epoch, Seq(100));
-        ends.run(600, false);
+        ends.run(3_000, false);
         let stats = &ends.ends[0].stats().senders[0];
         assert_eq!([stats.received, stats.lost], [70, 30], "after {wait} ms");
     }
 }
 
-/// Thirty of the forty whose check it has given up prove late.
+/// Thirty of the forty whose check it has given up prove late. If fifty more are confirmed first, it may be any of those.
 #[test]
 fn the_losses_of_messages_that_were_given_up_are_not_charged_to_later_ones() {
-    for (rest, expected) in [(5_000, [110, 0, 40]), (0, [80, 0, 70])] {
+    for ([before, after], expected) in [([0, 50], [110, 0, 40]), ([50, 0], [80, 0, 70])] {
         let (mut ends, epoch) = partly_checked();
         ends.run(5_000, false);
         assert_eq!(ends.ends[0].stats().senders[0].unconfirmed, 40);
+        ends.run(before, true);
+        ends.run(300, false);
         ends.ends[1].set_undelivered(Undelivered { lost: 30, ..Undelivered::none(epoch) });
         ends.ends[1].set_checked(epoch, Seq(150));
-        ends.run(rest, false);
-        ends.run(50, true);
+        ends.run(5_000, false);
+        ends.run(after, true);
         ends.run(600, false);
         let stats = &ends.ends[0].stats().senders[0];
         assert_eq!([stats.received, stats.lost, stats.unconfirmed], expected);
