@@ -11,14 +11,24 @@
 
 ## What it allows
 
-These are all its exceptions.
+These are all its exceptions, from `reading.rs`, `judge.rs` and `sight.rs`.
 
-- **An unknown command may do a part:** pause or end what it would have ended, and begin nothing. A repeat has no such part.
+- **An unknown command may do a part:** pause or end what it would have ended, and begin no drive. A repeat has no such part.
+- **A failed assignment may leave its desk watching the new crane,** or with none. So the judge cannot find JM3.
+- **A failed release counts as unknown,** since it is kept. A crane's may end the drive even at a host that has lost the crane.
 - **A release with `"connected": false`** says nothing of another host's crane.
 - **A date that is too early counts against its command,** if either command is a take or the older is a stop.
 - A crane's restart, and its removal from a file, may cost its desks their crane. That a removal *must* end a drive is judged only by the stories in `edits.rs`.
+- A host's reload may cost a desk the crane that it has through that host. A desk's reload during an assignment may leave it a watcher's place.
+- After any fault, take or crane's release, a gap in a drive through a host is not judged until the story rests.
+- A drive that a command has ended may go on until that command's answer. What a desk has written for its former crane may arrive after the answer to its next assignment, though not after a release's.
 
 A judge of this kind accepts a host that refuses everything. So a story of 2,000 commands in turn demands that each is done, and `lies.rs` gives the judge eleven lies.
+
+## The checks of grants
+
+The judge sees pairs of a desk and a crane, so to it an old grant looks like a new one. `grants.rs` therefore demands after each step that no ended grant returns to a crane or a desk, none commits twice, a host joins only the driver that it knows, and a crane obeys only the one in its record.
+The first judge had these checks and this one lacked them. Put back, the third found [JM5](../bugs/fixed/JM5-a-host-passes-on-the-commands-of-a-desk-that-only-watches.md).
 
 ## What it found
 

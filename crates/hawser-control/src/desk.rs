@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use hawser_wire::{Time, TimeDelta};
 
 use crate::note::{Holding, Release, Service, Stay, Terms, Turn};
+use crate::order::earliest_of;
 use crate::{Assignment, Cause, Claim, Grant, Mode, Offer};
 
 /// A message is waited out for its deadline and one part in so many more, which covers the clocks' drift.
@@ -37,8 +38,8 @@ pub struct Desk<H> {
     hosts: BTreeMap<H, Link>,
     /// What its file calls each host. A reload can give a name another connection.
     names: BTreeMap<H, String>,
-    /// The last host that has served it, and the crane's stay there.
-    served_by: Option<(String, Option<Stay>)>,
+    /// The last host that has served it, the crane's stay there, and when that service began.
+    served_by: Option<(String, Option<Stay>, Time)>,
     /// Each grant whose commands a crane may still deliver, and since when it has written none. The grant of an earlier
     /// process is not known.
     in_flight: BTreeMap<Option<Grant>, Option<Time>>,
@@ -153,7 +154,7 @@ impl<H: Copy + Ord> Desk<H> {
     /// Call it while no reload is under way. A desk does not wait for the crane of a host that has left its file.
     /// Returns whether it has lost its crane.
     pub fn check_hosts(&mut self) -> bool {
-        let has_left = |it: &mut (String, _)| self.names.values().all(|name| *name != it.0);
+        let has_left = |it: &mut (String, _, _)| self.names.values().all(|name| *name != it.0);
         let loses_it = self.served_by.take_if(has_left).is_some() && !self.is_served();
         if loses_it {
             self.lose_crane();
@@ -247,14 +248,19 @@ impl<H: Copy + Ord> Desk<H> {
             self.reserve(host, turn, [dated_from, now - age_of(turn.given_by_ns), sent_at + left]);
         }
         let stay = self.stay_in(terms);
-        if self.was_served_by(host)
-            && self.served_by.iter().any(|served| stay.is_some_and(|it| it.has_ended(served.1)))
-        {
+        let has_ended = |&(_, served, since): &(String, _, Time)| {
+            stay.is_some_and(|it| {
+                it.has_ended(served, |ns| {
+                    ns <= offer.at_ns && earliest_of(sent_at, age_of(ns)) > since
+                })
+            })
+        };
+        if self.was_served_by(host) && self.served_by.iter().any(has_ended) {
             self.lose_crane();
         }
         let own = self.assignment().map(|it| it.grant);
         match terms.service.as_ref().filter(|it| Some(it.assignment.grant) == own) {
-            Some(service) => self.take_service(host, service, stay, known < service.began),
+            Some(service) => self.take_service(host, service, (stay, now), known < service.began),
             None => self.lose_route(host),
         }
         self.publish();
@@ -355,20 +361,26 @@ impl<H: Copy + Ord> Desk<H> {
         self.tell_again();
     }
 
-    fn take_service(&mut self, host: H, service: &Service, stay: Option<Stay>, is_new: bool) {
+    fn take_service(
+        &mut self,
+        host: H,
+        service: &Service,
+        (stay, now): (Option<Stay>, Time),
+        is_new: bool,
+    ) {
         let Some(own) = &mut self.holding.assignment else { return };
         // An offer may have waited in a cut. Its host must then ask the crane again, which a former host cannot.
-        let is_outdated = match self.route {
-            Some(route) if route.host == host => false,
-            route => {
-                let demotes = (own.mode, service.assignment.mode) == (Mode::Control, Mode::Watch);
-                (route.is_some() && !service.has_crane)
-                    || (demotes && service.revision != Some(self.hosts[&host].revision))
-            }
-        };
-        if is_new && !is_outdated {
+        let is_here = self.route.is_some_and(|it| it.host == host);
+        let demotes = (own.mode, service.assignment.mode) == (Mode::Control, Mode::Watch);
+        let is_outdated = demotes && service.revision != Some(self.hosts[&host].revision);
+        let is_news = is_new && (is_here || !is_outdated);
+        if is_news && demotes {
+            (own.mode, self.cause) = (Mode::Watch, service.cause);
+            self.route.iter_mut().for_each(|it| it.sends = false);
+        }
+        if is_news && (is_here || self.route.is_none() || service.has_crane) {
             self.route = Some(Route { host, began: service.began, crane: own.crane, sends: false });
-            self.served_by = self.names.get(&host).map(|it| (it.clone(), stay));
+            self.served_by = self.names.get(&host).map(|it| (it.clone(), stay, now));
         }
         if let Some(route) = self.route.as_mut().filter(|it| it.host == host) {
             if service.assignment.mode == Mode::Watch {

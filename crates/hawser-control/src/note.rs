@@ -114,7 +114,8 @@ pub(crate) struct Terms {
 /// A crane's time in a host's file. Only the desk knows whether that host was the last to serve it, and in which stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Stay {
-    /// Since the edit with this number, if one is known. Runs that have recalled each other's files share a `line`.
+    /// Since an edit, if one is known. That is named by the time at which the host last read a file without the crane.
+    /// Runs that have recalled each other's files share a `line`.
     Since {
         edit: Option<u64>,
         line: u64,
@@ -224,13 +225,15 @@ pub(crate) struct Holding {
 }
 
 impl Stay {
-    /// Whether the crane has left the file since the `served` stay. What a host only recalls may be stale, or another's.
-    pub fn has_ended(self, served: Option<Self>) -> bool {
+    /// Whether the crane has left the file since the `served` stay. What another line recalls may be stale, so that
+    /// counts only if its time `is_later` than the service.
+    pub fn has_ended(self, served: Option<Self>, is_later: impl Fn(u64) -> bool) -> bool {
         let Self::Since { edit, line, is_recalled } = self else { return true };
+        let is_sure = !is_recalled || edit.is_some_and(is_later);
         let Some(Self::Since { edit: served_edit, line: served_line, .. }) = served else {
-            return edit.is_some() && !is_recalled;
+            return edit.is_some() && is_sure;
         };
-        edit.is_some() && edit != served_edit && (!is_recalled || line == served_line)
+        edit.is_some() && edit != served_edit && (is_sure || line == served_line)
     }
 }
 

@@ -294,3 +294,8 @@ impl Order {
 pub(crate) fn latest_of(heard_at: Time, age: TimeDelta) -> Time {
     heard_at - (age - age / DRIFT_PARTS)
 }
+
+/// The earliest time of the same, if that word was not written before `sent_at`.
+pub(crate) fn earliest_of(sent_at: Time, age: TimeDelta) -> Time {
+    sent_at - (age + age / DRIFT_PARTS)
+}

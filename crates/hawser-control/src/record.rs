@@ -202,8 +202,8 @@ impl Record {
             self.driver = Some(driver);
         }
         if verb == Verb::End {
-            // It may be a release of which the driver has not heard. A watcher's end must outdate no stop.
-            if own.is_some() {
+            // It may be a release of which the desk has not heard. A watcher's end must outdate no stop of the driver.
+            if self.driver.is_none() {
                 self.commanded_by = now;
             }
             self.desks.remove(&desk);

@@ -8,8 +8,8 @@ Found by the outside test of the fixes of compare-and-set (a model), on real pro
 
 **Cause.** [KD10's fix](KD10-an-older-assignment-undoes-a-release-at-the-next-host.md) counted the end of any grant as a command.
 
-**Fix.** Only the driver's counts.
+**Fix.** A watcher's counts only while the crane has no driver, so there is no stop to outdate.
 
-**Cost.** KD10 is open again for a desk that had only watched. To mend both takes a second age on the wire.
+**Cost.** KD10 is open again for the watcher of a crane that has a driver. To mend both takes a second age on the wire, which was not built.
 
 **Test.** `a_watchers_release_does_not_void_the_drivers_kept_one`, which failed before.

@@ -9,9 +9,8 @@ Found by the outside test of compare-and-set (a model), on real processes.
 **Cause.** The host waited for the dead crane's word on the former drive, with no limit.
 
 **Fix.** The desk's word is enough. It gives that only when each former crane has answered, or the deadline of its last command has passed.
+If the desk has died since, its last word says when that deadline is, and the new crane's word does the rest.
 
 **Cost.** None.
 
-**What remains.** If that desk is dead too, its release stays `unconfirmed` while the former crane is silent.
-
-**Test.** `a_desk_that_has_left_a_dead_crane_for_another_of_its_host_can_be_released`.
+**Test.** `a_desk_that_has_left_a_dead_crane_for_another_of_its_host_can_be_released` and `a_dead_desk_that_had_left_a_dead_crane_for_another_of_its_host_can_be_released`, which failed before.

@@ -270,6 +270,7 @@ impl Host {
         };
         let is_unconfirmed = service.is_some_and(|it| !it.is_confirmed);
         if let Some(former) = progress.former.take_if(|_| progress.is_taken) {
+            self.desk(number).left = Some(former.1);
             self.revoke(number, former, Cause::Displaced);
         }
         self.turn(number).stage = Stage::Committed(commit, progress);

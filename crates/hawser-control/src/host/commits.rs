@@ -43,9 +43,12 @@ impl Host {
                 self.crane(crane).reserved.push(desk);
                 continue;
             }
-            let commanded_by = order.commanded_by().max(self.cranes[&crane].inherited_by);
+            // What the crane has inherited may be a release of this desk, on the crane's word alone.
+            let taken_by =
+                if mode == Mode::Control { order.commanded_by() } else { Time::default() };
+            let commanded_by = taken_by.max(self.cranes[&crane].inherited_by);
             self.sift(desk, |host, command| {
-                let is_old = mode == Mode::Control && command.given.earliest < commanded_by;
+                let is_old = command.given.earliest < commanded_by;
                 host.check(command).and(if is_old { Err(Refusal::TooOld) } else { Ok(()) })
             });
             if self.desks[&desk].turn.is_some() {
@@ -65,8 +68,7 @@ impl Host {
         if desk.unchecked().is_some_and(|it| self.is_wished(wish, it) && self.has_crane_of(it)) {
             return true;
         }
-        let seems_old =
-            wish.mode == Mode::Control && wish.given.earliest < self.cranes[&crane].inherited_by;
+        let seems_old = wish.given.earliest < self.cranes[&crane].inherited_by;
         let asks = seems_old && turn.asks < MOST_ASKS;
         self.turn(number).asks += u8::from(asks);
         asks
@@ -168,6 +170,7 @@ impl Host {
                 && !service.assignment.is_direct;
             if has_paused || (is_listed && other == desk) {
                 service.is_listed = false;
+                self.stop_commands(other, false);
                 self.ask_about_claim(other);
             }
         }

@@ -11,7 +11,6 @@ use hawser_wire::format::record::{
 use hawser_wire::{PublicKey, Time, TimeDelta};
 
 use super::assignments::Stage;
-use super::desks::Ended;
 use super::service::Service;
 use super::{Effect, Host, Refusal, Stays};
 use crate::note::Stay;
@@ -27,6 +26,8 @@ pub(super) struct Crane {
     is_recalled: bool,
     /// That of its record, once it has answered in the present session.
     pub run: Option<u64>,
+    /// Since its last answer it has said that it is not this host's.
+    pub is_elsewhere: bool,
     /// Its driver by its last answer, unless a request to end that drive is under way.
     pub driver: Option<Driver>,
     /// The desk that takes that one's place if it connects in time.
@@ -104,10 +105,7 @@ impl Host {
         if !self.cranes.contains_key(&number) {
             let known =
                 self.first_stays.as_ref().map_or(Some(None), |it| it.cranes.get(&number).copied());
-            let added_by = known.filter(|_| !self.has_started).unwrap_or_else(|| {
-                self.last_grant = self.last_grant.wrapping_add(1);
-                Some(self.last_grant)
-            });
+            let added_by = known.filter(|_| !self.has_started).unwrap_or(Some(self.loaded_ns));
             self.cranes.insert(
                 number,
                 Crane { added_by, is_recalled: !self.has_started, ..Crane::default() },
@@ -120,12 +118,12 @@ impl Host {
     /// What its next run should [recall](Self::recall).
     pub fn stays(&self) -> Stays {
         let cranes = self.cranes.iter().map(|(&number, it)| (number, it.added_by)).collect();
-        Stays { line: self.line, cranes }
+        Stays { line: self.line, loaded_ns: self.loaded_ns, cranes }
     }
 
     /// Call it before any crane is added. One that its last run lacked then counts as added, as by a reload.
     pub fn recall(&mut self, stays: Stays) {
-        (self.line, self.first_stays) = (stays.line, Some(stays));
+        (self.line, self.loaded_ns, self.first_stays) = (stays.line, stays.loaded_ns, Some(stays));
     }
 
     /// The crane has left the host's file.
@@ -178,8 +176,10 @@ impl Host {
 
     /// Between two sessions, another host may have served what this one has failed to end.
     fn forget_ends(&mut self, number: u16) {
-        let lasts = |it: &Ended| it.crane != number || it.at_crane;
-        self.desks.values_mut().for_each(|it| it.ended.retain(lasts));
+        for desk in self.desks.values_mut() {
+            let open = desk.ended.extract_if(.., |it| it.crane == number && !it.at_crane);
+            desk.unanswered = open.last().or(desk.unanswered);
+        }
     }
 
     /// Has the crane answer once more, for a desk's release.
@@ -196,6 +196,11 @@ impl Host {
     /// The crane obeys no host, or this host has been commanded to release it. Its record has no driver after that.
     pub fn note_crane_released(&mut self, number: u16) {
         self.desks_of(number).into_iter().for_each(|desk| self.end_control(desk, Cause::CraneGone));
+    }
+
+    /// The crane has said that it obeys another host, or none.
+    pub fn note_crane_elsewhere(&mut self, number: u16) {
+        self.cranes.get_mut(&number).into_iter().for_each(|it| it.is_elsewhere = true);
     }
 
     /// Whether the host waits for the crane to accept the epochs of a [`Renew`](Effect::Renew).
@@ -236,6 +241,7 @@ impl Host {
             return;
         };
         let asked = crane.asked.take().unwrap_or_default();
+        crane.is_elsewhere = false;
         (crane.key, crane.has_news, crane.answered) =
             (answer.key, answer.changes > 0, answer.number);
         let (is_first, bound) =
@@ -347,7 +353,9 @@ impl Host {
         if self.desk(desk).listed.is_some_and(|it| it.0 == grant && Some(it.1) != run) {
             self.request(number, Verb::Restore, desk, grant);
         } else {
-            let cause = if Some(claimed) == run { Cause::Released } else { Cause::CraneGone };
+            let own = self.desk(desk).unanswered.filter(|it| it.grant == grant);
+            let cause = own.map_or(Cause::Released, |it| it.cause);
+            let cause = if Some(claimed) == run { cause } else { Cause::CraneGone };
             self.leave(desk, cause);
             self.desk(desk).note_end((number, grant), cause, true);
         }

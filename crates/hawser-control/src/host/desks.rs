@@ -55,6 +55,10 @@ pub(super) struct Desk {
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
+    /// The last end that its crane's session has not outlasted. The crane may have obeyed that.
+    pub unanswered: Option<Ended>,
+    /// The last grant that it has left for another of this host's. Its claims say for how long that has a trail.
+    pub left: Option<Grant>,
     /// The crane that has ended its drive since its last claim.
     pub freed: Option<u16>,
     /// What it is told, and the ticket of that.

@@ -22,6 +22,7 @@ mod service;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use hawser_wire::Time;
 use hawser_wire::format::record::Grant;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,8 @@ use crate::{Assignment, Cause};
 pub struct Stays {
     /// It names all the runs that have recalled each other.
     line: u64,
+    /// When the file was last read, by a clock that all runs since the machine's boot share.
+    loaded_ns: u64,
     /// Each crane, with the edit that has added it if that is known.
     pub cranes: BTreeMap<u16, Option<u64>>,
 }
@@ -54,6 +57,8 @@ pub struct Host {
     first_stays: Option<Stays>,
     /// See [`Stays::line`].
     line: u64,
+    /// See [`Stays::loaded_ns`]. It differs for each reading.
+    loaded_ns: u64,
     /// It has read its first file.
     has_started: bool,
     /// Its file is being read, so a desk that is missing may be about to come.
@@ -102,6 +107,7 @@ impl Host {
             last_question,
             first_stays: None,
             line: seed,
+            loaded_ns: 0,
             has_started,
             is_loading,
             is_stopping,
@@ -115,7 +121,10 @@ impl Host {
     }
 
     /// Whether it is adding and removing its peers, as in a start or a reload.
-    pub fn set_loading(&mut self, is_loading: bool) {
+    pub fn set_loading(&mut self, now: Time, is_loading: bool) {
+        if !is_loading {
+            self.loaded_ns = now.as_nanos().max(self.loaded_ns + 1);
+        }
         (self.is_loading, self.has_started) = (is_loading, self.has_started || !is_loading);
         Vec::from_iter(self.cranes.keys().copied())
             .into_iter()

@@ -4,7 +4,7 @@ use hawser_wire::Time;
 use hawser_wire::format::record::Verb as Request;
 
 use super::assignments::Stage;
-use super::cranes::Queued;
+use super::cranes::{Crane, Queued};
 use super::desks::Desk;
 use super::revisions::Condition;
 use super::{COMMAND_WITHIN, CommandId, Failure, Host, Refusal, Release};
@@ -263,8 +263,11 @@ impl Host {
     /// The requests to end or demote a grant of this desk's that wait for their answers.
     fn ends(&self, number: u16) -> impl Iterator<Item = &Queued> {
         let requests = self.cranes.values().flat_map(|it| it.requests());
+        let left = self.desks[&number].left;
         requests.filter(move |it| {
-            it.desk == number && matches!(it.verb, Request::End | Request::Demote)
+            it.desk == number
+                && Some(it.grant) != left
+                && matches!(it.verb, Request::End | Request::Demote)
         })
     }
 
@@ -280,7 +283,10 @@ impl Host {
             cranes.extend(self.cranes.keys());
         }
         let has_session = |it: &u16| self.cranes.get(it).is_some_and(|it| it.run.is_some());
+        // Only the desk can say that the crane which has named it was its last.
+        let is_known = |it: &Crane| desk.claim.is_some() || it.run.is_some() || it.is_elsewhere;
         let can_tell = !cranes.is_empty()
+            && self.cranes.values().all(is_known)
             && cranes.iter().all(has_session)
             && desk.claim.iter().all(|it| it.rival.is_none());
         cranes.retain(|it| {

@@ -263,7 +263,7 @@ impl Host {
         self.desk(desk).service.take()
     }
 
-    fn stop_commands(&mut self, desk: u16, runs_out: bool) {
+    pub(super) fn stop_commands(&mut self, desk: u16, runs_out: bool) {
         let direct = self.assignment(desk).filter(|it| it.drives_directly());
         self.effects.extend(direct.map(|it| Effect::Copy { crane: it.crane }));
         if let Some(service) = self.desk(desk).service.as_mut().filter(|it| it.drives) {

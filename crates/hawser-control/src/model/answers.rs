@@ -395,9 +395,8 @@ fn a_client_that_may_change_only_watchers_ends_no_drive_at_a_host_that_has_just_
     }
 }
 
-/// The open bug JM4. The host restarts just after the desk has gone to its second crane, and hears only the first.
+/// The host restarts just after the desk has gone to its second crane, and hears only the first.
 #[test]
-#[should_panic(expected = "a crane can deliver a command after the confirmed end of its drive")]
 fn a_host_that_has_just_started_confirms_no_release_on_the_word_of_the_desks_former_crane() {
     let mut story = Story(World::new(2, (1, 0), true), Vec::new());
     story.0.act(give(0, Command::control(0, 1)));

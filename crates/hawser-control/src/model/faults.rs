@@ -147,10 +147,10 @@ impl World {
                 let is_direct = self.direct >> desk & 1 == 1;
                 self.judge.note(Event::Reconnects { host, desk, is_direct });
                 let rules = &mut self.hosts[host].rules;
-                rules.set_loading(true);
+                rules.set_loading(Clock::Host(host).at(now), true);
                 rules.end_desk_session(desk);
                 rules.add_desk(desk, true, Some(0));
-                rules.set_loading(false);
+                rules.set_loading(Clock::Host(host).at(now), false);
                 *self.link(host, desk) = ToDesk::broken();
             }
             Fault::Removes { host, crane, restarts } => {
@@ -165,9 +165,9 @@ impl World {
             Fault::PutsBack { host, crane } => {
                 *self.ends(host, crane).0 = ToCrane::new(Clock::Host(host).at(now), true);
                 let rules = &mut self.hosts[host].rules;
-                rules.set_loading(true);
+                rules.set_loading(Clock::Host(host).at(now), true);
                 rules.add_crane(crane, "");
-                rules.set_loading(false);
+                rules.set_loading(Clock::Host(host).at(now), false);
             }
             Fault::Moment => self.pass(MOMENT),
             Fault::TimePasses => self.pass(COMMAND_WITHIN),

@@ -9,15 +9,18 @@
 //! | `clients`, `faults` | what can be commanded, and what can go wrong |
 //! | `sight` | what can be seen of all that from outside |
 //! | `port`, `reading`, `judge` | what commands mean, and whether one order of them explains what was seen |
+//! | `grants` | what must hold of each grant, which the judge does not see |
 //! | `lies` | stories that the judge must reject |
 //! | `chance` | long random stories |
-//! | `stories`, `answers`, `edits` | stories that are too long for the search, and too rare for chance |
+//! | `stories`, `answers`, `edits`, `ends`, `stops` | stories that are too long for the search, and too rare for chance |
 
 mod answers;
 mod chance;
 mod clients;
 mod edits;
+mod ends;
 mod faults;
+mod grants;
 mod judge;
 mod lies;
 mod overlaps;

@@ -6,8 +6,8 @@ use super::faults::Fault;
 use super::judge::Outcome;
 use super::port::Command;
 use super::stories::{ROUTES, Story, TAKEOVER, for_desk, give};
-use super::world::{Action, World};
-use crate::Mode::Control;
+use super::world::{Action, Clock, World};
+use crate::Mode::{Control, Watch};
 use crate::{Given, Host};
 
 const FREE: Command = Command::Free { crane: 0, host: 0 };
@@ -135,10 +135,35 @@ fn a_host_that_recalls_another_runs_file_ends_no_drive() {
         rules.recall(stays);
         rules.add_crane(0, "");
         rules.add_desk(0, true, Some(0));
-        rules.set_loading(false);
+        rules.set_loading(Clock::Host(0).at(story.0.now), false);
         story.0.hosts[0].rules = rules;
         story.deliver();
         assert_eq!(story.0.desks[0].assignment().is_none(), is_own, "{direct}");
+    }
+}
+
+/// Runs that have never served the desk drop the crane and put it back, before it is served or after. The next recalls that.
+#[test]
+fn an_edit_that_a_host_recalls_from_other_runs_ends_a_drive_only_if_it_has_come_since() {
+    for (direct, is_since) in ROUTES.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+        story.cut_from_desk(0);
+        story.wait(10_000);
+        let now = Clock::Host(0).at(story.0.now);
+        let mut stays = Host::new(7).stays();
+        for (has_crane, age) in [(false, if is_since { 9 } else { 13 }), (true, 8), (true, 0)] {
+            let mut rules = Host::new(1 << 60);
+            rules.recall(stays);
+            has_crane.then(|| rules.add_crane(0, ""));
+            rules.add_desk(0, true, Some(0));
+            rules.set_loading(now - TimeDelta::from_secs(age), false);
+            stays = rules.stays();
+            story.0.act(Action::Fault(Fault::HostRestarts(0)));
+            story.0.hosts[0].rules = rules;
+        }
+        story.1.clear();
+        story.deliver();
+        assert_eq!(story.0.desks[0].assignment().is_none(), is_since, "{direct}");
     }
 }
 
@@ -182,16 +207,19 @@ fn a_desk_that_has_left_a_dead_crane_for_another_of_its_host_can_be_released() {
 /// The first host does not reach the desk, so only the crane can tell the second of the release.
 #[test]
 fn an_older_assignment_at_the_next_host_undoes_no_release_that_the_crane_has_confirmed() {
-    for direct in ROUTES {
-        let mut story = Story(World::new(1, (1, direct), true), Vec::new());
+    let modes = [(Control, Control), (Control, Watch), (Watch, Control), (Watch, Watch)];
+    for (direct, (had, older)) in ROUTES.into_iter().flat_map(|it| modes.map(|both| (it, both))) {
+        let mut story = Story(World::new(1, (1, direct), false), Vec::new());
+        assert!(story.command(0, 0, Some(had)));
+        let older = for_desk(0, Some((0, older)));
         story.cut_from_desk(0);
         story.fail(Fault::LinkDown { host: 0, desk: 0, at_host: true });
         story.0.pass(TimeDelta::from_millis(1_000));
         story.act(give(0, for_desk(0, None)));
         story.fail(TAKEOVER);
-        story.0.give_dated(1, Command::control(0, 0), 500);
+        story.0.give_dated(1, older, 500);
         story.deliver();
-        assert_eq!(story.0.outcome_of(Command::control(0, 0)), Outcome::Refused, "{direct}");
+        assert_eq!(story.0.outcome_of(older), Outcome::Refused, "{direct} {had:?} {older:?}");
     }
 }
 
@@ -199,7 +227,7 @@ fn an_older_assignment_at_the_next_host_undoes_no_release_that_the_crane_has_con
 #[test]
 fn a_watchers_release_does_not_void_the_drivers_kept_one() {
     let mut story = Story(World::new(1, (2, 1), true), Vec::new());
-    story.act(give(0, for_desk(1, Some((0, crate::Mode::Watch)))));
+    story.act(give(0, for_desk(1, Some((0, Watch)))));
     story.1.extend([Action::ToDesk(1, 0), Action::FromDesk(1, 0)]);
     story.fail(Fault::LinkDown { host: 1, desk: 0, at_host: true });
     story.0.pass(TimeDelta::from_millis(1_000));

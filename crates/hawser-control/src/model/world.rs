@@ -8,6 +8,7 @@ use hawser_wire::{PublicKey, Time, TimeDelta};
 
 use super::clients::{Clients, Way};
 use super::faults::Fault;
+use super::grants::Grants;
 use super::judge::{Judge, Outcome};
 use super::port::Command;
 use super::sight::Written;
@@ -56,6 +57,7 @@ pub struct World {
     /// No fault, and no command for a crane, has come since it was last at rest.
     pub is_calm: bool,
     pub judge: Judge,
+    pub grants: Grants,
     pub counts: Counts,
 }
 
@@ -179,6 +181,7 @@ impl World {
             written: Vec::new(),
             is_calm: true,
             judge: Judge::new([0, 1].map(|it| (it < cranes).then_some(0))),
+            grants: Grants::default(),
             counts: Counts::default(),
         };
         assert_eq!(world.heal(), None);
@@ -287,6 +290,7 @@ impl World {
             Action::Connect(desk) => {
                 let Drive { crane, grant, .. } =
                     self.desks[usize::from(desk)].drive().expect("it was listed");
+                self.check_commit(grant);
                 let own = &mut self.cranes[usize::from(crane)];
                 assert!(own.record.commit(Clock::Crane.at(self.now), grant));
                 own.close_foreign_epochs();
@@ -315,6 +319,7 @@ impl World {
                 self.send_offer(host, desk);
             }
         }
+        self.check_grants();
         self.look();
     }
 
@@ -487,7 +492,7 @@ impl HostEnd {
         let mut rules = Host::new(seed);
         (0..).zip(is_listed).filter(|it| *it.1).for_each(|it| rules.add_crane(it.0, ""));
         (0..desks).for_each(|it| rules.add_desk(it, true, Some(0)));
-        rules.set_loading(false);
+        rules.set_loading(now, false);
         let cranes = is_listed.iter().map(|&it| ToCrane::new(now, it)).collect();
         Self { rules, cranes, desks: vec![ToDesk::broken(); desks.into()] }
     }
