@@ -248,19 +248,18 @@ impl<H: Copy + Ord> Desk<H> {
             self.reserve(host, turn, [dated_from, now - age_of(turn.given_by_ns), sent_at + left]);
         }
         let stay = self.stay_in(terms);
-        let has_ended = |&(_, served, since): &(String, _, Time)| {
-            stay.is_some_and(|it| {
-                it.has_ended(served, |ns| {
-                    ns <= offer.at_ns && earliest_of(sent_at, age_of(ns)) > since
-                })
-            })
-        };
-        if self.was_served_by(host) && self.served_by.iter().any(has_ended) {
+        let (_, served, since) = self.served_by.clone().unwrap_or_default();
+        let is_since_service = |ns| ns <= offer.at_ns && earliest_of(sent_at, age_of(ns)) > since;
+        if self.was_served_by(host) && stay.is_some_and(|it| it.has_ended(served, is_since_service))
+        {
             self.lose_crane();
         }
         let own = self.assignment().map(|it| it.grant);
         match terms.service.as_ref().filter(|it| Some(it.assignment.grant) == own) {
-            Some(service) => self.take_service(host, service, (stay, now), known < service.began),
+            Some(service) => {
+                let age = [known < service.began, is_since_service(service.began_ns)];
+                self.take_service(host, service, (stay, now), age)
+            }
             None => self.lose_route(host),
         }
         self.publish();
@@ -366,7 +365,7 @@ impl<H: Copy + Ord> Desk<H> {
         host: H,
         service: &Service,
         (stay, now): (Option<Stay>, Time),
-        is_new: bool,
+        [is_new, is_latest]: [bool; 2],
     ) {
         let Some(own) = &mut self.holding.assignment else { return };
         // An offer may have waited in a cut. Its host must then ask the crane again, which a former host cannot.
@@ -374,7 +373,8 @@ impl<H: Copy + Ord> Desk<H> {
         let demotes = (own.mode, service.assignment.mode) == (Mode::Control, Mode::Watch);
         let is_outdated = demotes && service.revision != Some(self.hosts[&host].revision);
         let is_news = is_new && (is_here || !is_outdated);
-        if is_news && demotes {
+        // The last host to have had the crane may have released that, and can then ask it nothing.
+        if is_news && demotes && is_latest {
             (own.mode, self.cause) = (Mode::Watch, service.cause);
             self.route.iter_mut().for_each(|it| it.sends = false);
         }

@@ -159,8 +159,9 @@ pub(crate) struct Service {
     pub assignment: Assignment,
     /// The ticket that has first brought it. The desk then leaves any other host, and begins new epochs.
     pub began: u64,
-    /// The desk's [revision](Claim::revision) then, as far as the host knew.
+    /// The desk's [revision](Claim::revision) then, as far as the host knew, and the time.
     pub revision: Option<u64>,
+    pub began_ns: u64,
     /// The crane has committed it, so the desk may bring the grant to any host.
     pub is_confirmed: bool,
     /// The crane has listed the grant in its present session with this host.

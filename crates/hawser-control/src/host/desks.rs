@@ -157,6 +157,7 @@ impl Desk {
                 assignment: Assignment { operator, ..it.assignment.clone() },
                 began: it.began?,
                 revision: it.revision,
+                began_ns: it.began_at.as_nanos(),
                 is_confirmed: it.is_confirmed,
                 has_crane: it.is_listed,
                 takes_commands: it.drives && it.step >= Step::Desk,
@@ -289,7 +290,7 @@ impl Host {
         self.compare_service(number);
         self.compare_operator(number);
         self.compare_drivers(number);
-        self.advance(number);
+        self.advance(now, number);
         self.follow_turns(now, number);
         self.settle_releases(Some(now), number);
         self.ask_about_claim(number);

@@ -22,8 +22,9 @@ pub(super) struct Service {
     pub drives: bool,
     /// The ticket with which the desk was last offered it.
     pub began: Option<u64>,
-    /// The desk's revision then.
+    /// The desk's revision then, and the time.
     pub revision: Option<u64>,
+    pub began_at: Time,
     /// The desk may keep the grant: the crane has committed it, and the desk has been offered it here or at another host.
     pub is_confirmed: bool,
     /// That of its last change.
@@ -155,7 +156,7 @@ impl Host {
     }
 
     /// Takes each step that has become possible.
-    pub(super) fn advance(&mut self, desk: u16) {
+    pub(super) fn advance(&mut self, now: Time, desk: u16) {
         let Some(own) = self.desks.get_mut(&desk) else { return };
         let revision = own.claim_since(0).map(|it| it.revision);
         let Some(service) = &mut own.service else { return };
@@ -167,7 +168,7 @@ impl Host {
         {
             self.effects.extend(service.drives.then_some(Effect::Obey { crane, desk }));
             (service.step, service.began) = (Step::Desk, Some(own.ticket + 1));
-            service.revision = revision;
+            (service.revision, service.began_at) = (revision, now);
             (service.is_confirmed, own.offered_at) =
                 (service.is_confirmed || !is_direct, own.ticket + 1);
         }
@@ -281,7 +282,7 @@ impl Host {
 
 impl Service {
     pub fn new(assignment: Assignment, cause: Cause) -> Self {
-        let (is_listed, drives, began, revision, is_confirmed) = Default::default();
+        let (is_listed, drives, began, revision, began_at, is_confirmed) = Default::default();
         Self {
             assignment,
             step: Step::Crane,
@@ -289,6 +290,7 @@ impl Service {
             drives,
             began,
             revision,
+            began_at,
             is_confirmed,
             cause,
         }

@@ -3,7 +3,7 @@
 use super::faults::Fault;
 use super::judge::Outcome;
 use super::port::Command;
-use super::stories::{ROUTES, Story, for_desk, give};
+use super::stories::{ROUTES, Story, TAKEOVER, for_desk, give};
 use super::world::{Action, World};
 use crate::{Cause, Mode};
 
@@ -23,6 +23,22 @@ fn a_driver_hears_that_a_host_has_taken_and_released_its_crane_meanwhile() {
         assert_eq!(story.0.done(), 2);
         assert_eq!(story.0.desks[0].assignment().map(|it| it.mode), Some(Mode::Watch), "{direct}");
         assert_eq!(story.0.heal(), None);
+    }
+}
+
+/// The second host has had the crane for a moment, and has reached neither that nor the desk with its release.
+#[test]
+fn a_cranes_release_that_has_failed_ends_no_drive_that_a_later_take_has_kept() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), true), vec![Action::ToDesk(1, 0)]);
+        story.wait(1_000);
+        story.fail(TAKEOVER);
+        story.cut_from_crane(1);
+        story.act(give(1, Command::Free { crane: 0, host: 1 }));
+        story.fail(Fault::TimePasses);
+        story.act(give(0, Command::Take { crane: 0, host: 0, keeps_driver: true }));
+        assert_eq!(story.0.done(), 1);
+        assert!(story.drives_after(&[Action::ToDesk(1, 0)]), "{direct}");
     }
 }
 
