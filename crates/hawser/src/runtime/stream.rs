@@ -13,7 +13,7 @@ use slab::Slab;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::checked_to::CheckedTo;
 use super::clock::now;
-use super::ends::Address;
+use super::ends::{Address, FarEnd};
 use super::hidden::Hidden;
 use super::link_word::LinkWord;
 use super::noted_count::NotedCount;
@@ -62,6 +62,8 @@ pub(super) struct Stream {
     pub look_at: Cell<Time>,
     /// It passes a switchboard, so its adapter ranks it, and follows the clock's check of what it receives.
     pub is_switched: bool,
+    /// At a host: its messages go on to another connection, whose receiver finds the gaps.
+    pub is_passed_on: bool,
     /// At a crane: only the driver may have it, so it never goes to the host in place of a direct driver.
     pub is_for_driver: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
@@ -71,6 +73,8 @@ pub(super) struct Stream {
     /// The place of a send stream's present or next epoch, unless its messages are another's.
     pub count: Cell<Option<Count>>,
     pub noted_count: Option<Arc<NotedCount>>,
+    /// At a crane: it is a direct drive's.
+    pub is_of_drive: bool,
     pub checked_to: CheckedTo,
     /// It has had no epoch since a switch or the end of a driver's, when its adapter had refused so many messages.
     pub refused_before: Cell<Option<u64>>,
@@ -97,7 +101,7 @@ impl Stream {
             id: self.id,
             takes_from: Some(Time::default()),
             frame: Default::default(),
-            earlier_end: None,
+            earlier_ends: Vec::new(),
         };
         SendStream { key: self.key, empty_at, inbox, sink }
     }
@@ -191,7 +195,20 @@ impl Stream {
     pub fn reach(&self, next: Seq) {
         self.tail.reach(next);
         if let Some((noted, first)) = self.noted_count.as_ref().zip(self.count.get()) {
-            noted.set(first.after(next.0));
+            let epoch = self.is_of_drive.then(|| self.tail.epoch()).flatten();
+            noted.set(first.after(next.0), epoch.map(|it| (it, next)));
+        }
+    }
+
+    /// Adds what an earlier run's drive had not counted. Desks find that at the next epoch, so the present one ends.
+    pub fn raise_count(&self, connection: &mut Connection, epoch: Epoch, next: Seq) {
+        let Some((noted, count)) = self.noted_count.as_ref().zip(self.count.get()) else { return };
+        let lacking = noted.take_lacking(epoch, next);
+        if lacking > 0 {
+            self.count.set(Some(count.after(lacking)));
+            let next = connection.next_number(self.id);
+            self.reach(next.unwrap_or_default());
+            next.into_iter().for_each(|_| connection.finish(now(), self.id, noted.crane));
         }
     }
 
@@ -276,6 +293,7 @@ impl Stream {
 
     /// Its application has given out the numbers before `next` in an epoch that has ended, maybe in another run.
     pub fn raise_end(&self, connection: &mut Connection, epoch: Epoch, next: Seq) {
+        self.raise_count(connection, epoch, next);
         if self.tail.raise_end(epoch, next) {
             connection.tell_earlier_end_soon(now(), (self.id, &self.name), epoch, next);
             self.tell_owed_ends(connection);
@@ -356,7 +374,9 @@ impl<'a> Dispatcher<'a> {
             }
         }
         if let Some(session) = connection.poll_session_start() {
-            let own = self.streams.iter().filter(|it| self.is_last_receiver(it.1));
+            // A desk and a crane's drive find the epochs that they have never had in the count.
+            let is_own = |it: &Stream| it.direction == Direction::Receive && !it.is_switched;
+            let own = self.streams.iter().filter(|it| is_own(it.1) && !self.spells.is_of_drive);
             own.for_each(|(_, it)| it.tail.begin_session(session));
         }
         if let Some(answer) = connection.poll_answer() {
@@ -379,16 +399,11 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// A switchboard passes its numbers on, and a desk finds its gaps in the count.
-    fn is_last_receiver(&self, stream: &Stream) -> bool {
-        stream.direction == Direction::Receive && !stream.is_switched && !self.spells.is_of_drive
-    }
-
     fn report_unconfirmed(&mut self, id: StreamId, end: EarlierEnd) {
         let (epoch, mut streams) = (Epoch(end.epoch), self.streams.iter().map(|it| it.1));
         // A stream that is closing may still have that epoch.
         if !streams.clone().any(|it| it.tail.is_in(epoch))
-            && let Some(stream) = streams.find(|it| it.id == id && self.is_last_receiver(it))
+            && let Some(stream) = streams.find(|it| it.id == id && !it.is_passed_on)
         {
             self.flush();
             let adapter = &mut self.adapters.all[stream.adapter];
@@ -467,13 +482,8 @@ impl<'a> Dispatcher<'a> {
         self.dispatch(scope, Event::Connection(change));
         if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change)
             && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
-            && stream.direction == Direction::Send
-            && !(stream.is_switched || self.spells.is_of_drive)
-            && let Some((session, console)) = connection.session_of(id, epoch)
         {
-            let generation = connection.controllers_generation().unwrap_or(0);
-            stream.tail.set_address(Address { session, console, generation });
-            stream.tell_owed_ends(connection);
+            self.note_far_end(stream, epoch, connection);
         }
         if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =
             (scope, change)
@@ -490,13 +500,36 @@ impl<'a> Dispatcher<'a> {
             stream
                 .count
                 .update(|count| count.map(|it| it.after(numbered.unwrap_or(next).max(next).0)));
-            stream.noted_count.iter().zip(stream.count.get()).for_each(|(noted, it)| noted.set(it));
+            stream
+                .noted_count
+                .iter()
+                .zip(stream.count.get())
+                .for_each(|(noted, it)| noted.set(it, None));
             if self.spells.is_of_drive && stream.direction == Direction::Send {
                 stream.follow_refused(self.adapters);
                 stream.awaits_switch.set(true);
             } else if connection.record().is_some_and(|it| it.allows_drive(now())) {
                 stream.follow_refused(self.adapters);
             }
+        }
+    }
+
+    /// Notes who is at the other end of an epoch that has just begun. A sender tells it the ends that it is owed.
+    fn note_far_end(&self, stream: &Stream, epoch: Epoch, connection: &mut Connection) {
+        let session = connection.session_of(stream.id, epoch);
+        match (stream.direction, session) {
+            (Direction::Receive, _) => {
+                let desk = stream.origin.get().filter(|_| !stream.is_switched).map(FarEnd::Desk);
+                let far_end = desk.or(session.map(|it| FarEnd::Console(it.1)));
+                far_end.into_iter().for_each(|it| stream.tail.set_far_end(it));
+            }
+            // All of a crane's drives share their notes, and no desk may be told of another's epoch.
+            (Direction::Send, Some((session, console))) if !self.spells.is_of_drive => {
+                let generation = connection.controllers_generation().unwrap_or(0);
+                stream.tail.set_address(Address { session, console, generation });
+                stream.tell_owed_ends(connection);
+            }
+            (Direction::Send, _) => {}
         }
     }
 
@@ -553,6 +586,9 @@ impl<'a> Dispatcher<'a> {
                 stream.count_refused(self.adapters);
                 let first = stream.count.get().unwrap_or(Count { run: epoch.0, before: 0 });
                 stream.count.set(Some(first));
+                // A ring's first sends may never get to a feed.
+                let in_drive = stream.is_of_drive.then_some((epoch, Seq(0)));
+                stream.noted_count.iter().for_each(|it| it.set(first, in_drive));
                 connection.set_count(now(), stream.id, Counted::First(first));
             }
             (ConnectionEvent::EpochEnded { .. }, Direction::Receive, true) => {
