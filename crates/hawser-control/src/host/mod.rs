@@ -38,7 +38,7 @@ pub struct Stays {
     /// It names all the runs that have recalled each other.
     line: u64,
     /// When the file was last read, by a clock that all runs since the machine's boot share.
-    loaded_ns: u64,
+    pub loaded_ns: u64,
     /// Each crane, with the edit that has added it if that is known.
     pub cranes: BTreeMap<u16, Option<u64>>,
 }

@@ -66,8 +66,8 @@ impl Arrival {
     }
 
     /// A client's date may be too early by as long as its list took. Only a release may have none.
-    pub fn given(self, now: Time, listed_at: Option<Time>) -> Given {
-        let earliest = listed_at.filter(|&it| it <= now).unwrap_or(self.sent.earliest);
+    pub fn given(self, listed_at: Option<Time>) -> Given {
+        let earliest = listed_at.unwrap_or(self.sent.earliest);
         Given { earliest, latest: earliest.max(self.sent.latest) }
     }
 }
@@ -75,8 +75,6 @@ impl Arrival {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const NOW: Time = Time::from_nanos(5_200_000_000);
 
     fn at(millis: u64) -> Time {
         Time::from_nanos(millis * 1_000_000)
@@ -131,10 +129,8 @@ mod tests {
             (None, between(4_100, 4_500), 6_000),
             (Some(3_000), between(3_000, 4_500), 5_000),
             (Some(4_900), between(4_900, 4_900), 6_000),
-            // A date from the future makes no command younger.
-            (Some(9_000), between(4_100, 4_500), 6_000),
         ] {
-            assert_eq!(arrival.given(NOW, listed_at.map(at)), given);
+            assert_eq!(arrival.given(listed_at.map(at)), given);
             assert_eq!(arrival.start_by(listed_at.map(at)), at(start_by));
         }
     }

@@ -51,3 +51,17 @@ fn an_assignment_with_no_date_of_its_host_changes_nothing_and_a_release_needs_no
     });
     assert_eq!(terminal.modes(), "- - -");
 }
+
+/// A client retries with the same date, and the host's machine has booted meanwhile.
+#[test]
+fn a_release_with_a_date_from_before_its_hosts_boot_changes_nothing() {
+    let Some(terminal) = super::delays::terminal_with_crane() else { return };
+    terminal.assign(1, "control");
+    let body = json!({ "listed_at": i64::MAX }).to_string();
+    for (client, request) in
+        [("tos", "DELETE /v1/desks/desk-0001"), ("stranger", "POST /v1/cranes/crane-0007/release")]
+    {
+        assert_eq!(terminal.port.outcome(client, HOST, request, &body), "precondition_required");
+    }
+    assert_eq!(terminal.modes(), "control - -");
+}

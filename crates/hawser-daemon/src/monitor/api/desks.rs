@@ -4,10 +4,9 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use hawser::config::text::check_name;
-use hawser_proto::Time;
 use serde::{Deserialize, Serialize};
 
-use super::caller::{Commander, precondition};
+use super::caller::{Commander, optional_precondition, precondition};
 use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
@@ -75,7 +74,7 @@ pub(super) async fn assign(
     let (may_displace, may_end_drive) = (by.may_change_desk(), by.may_end_drive(Some(&crane)));
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         let listed_at = Some(precondition(listed_at)?);
-        let times = (arrival.given(hawser::now(), listed_at), arrival.start_by(listed_at));
+        let times = (arrival.given(listed_at), arrival.start_by(listed_at));
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         (desk.waiting, desk.unconfirmed) = (false, false);
@@ -101,11 +100,11 @@ pub(super) async fn release(
     body: Bytes,
 ) -> Result<Response, Problem> {
     let Unassign { listed_at, operator } = parse(&body)?;
-    let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
-    let given = arrival.connected_after.map(|_| arrival.given(hawser::now(), listed_at));
-    let by = by.acting_for(operator)?;
+    let (arrival, by) = (by.caller.arrival, by.acting_for(operator)?);
     let may_end_drive = by.may_end_drive(None);
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
+        let listed_at = optional_precondition(listed_at)?;
+        let given = arrival.connected_after.map(|_| arrival.given(listed_at));
         (desk.crane, desk.waiting, desk.mode, desk.operator, desk.direct) = Default::default();
         desk.connected = board.release(&desk.name, given.ok_or(Refusal::TooOld)?, may_end_drive)?;
         desk.unconfirmed = false;

@@ -52,3 +52,23 @@ fn a_crane_that_one_restart_has_left_out_and_the_next_has_put_back_has_no_desks(
         site.expect(Some(2), &[2]);
     }
 }
+
+/// The host has another key for each desk.
+#[test]
+fn a_host_recalls_that_a_crane_has_left_although_its_first_desk_has_gone() {
+    let Some(mut site) = Site::each().next() else { return };
+    site.hosts[SOUTH].signal(Signal::KILL);
+    let file = site.fixture.read(HOSTS[NORTH]);
+    crate::api::pause(&site.desks[2]);
+    for name in ["crane-0007", "desk-0001"] {
+        let others =
+            file.split("[[peer]]").filter(|it| !it.contains(&format!("name = \"{name}\"")));
+        site.hosts[NORTH].stop(Signal::TERM);
+        site.fixture.write(HOSTS[NORTH], &Vec::from_iter(others).join("[[peer]]"));
+        site.restart(NORTH);
+        site.hosts[NORTH].reload().unwrap();
+    }
+    site.desks[2].signal(Signal::CONT);
+    site.desks[2]
+        .wait_for(|it| matches!(it, Event::Desk { crane: None, cause: Cause::CraneGone, .. }));
+}
