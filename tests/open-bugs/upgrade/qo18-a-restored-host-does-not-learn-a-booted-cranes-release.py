@@ -6,7 +6,12 @@ The crane then gets an empty disk. In the control the crane does not boot after 
 With --one-disk the host keeps its disk, but is off while its standby has the crane and releases it.
 """
 
-from rig import *
+import re
+import sys
+import time
+from pathlib import Path
+
+from rig import INVENTORY, NEW, main, need, now, sh, wait_for
 
 
 def play(port, control):
