@@ -13,4 +13,5 @@ Found by a run with stops: `tunnel::desks::modbus_and_a_camera…` failed in 8 o
 **Not traced.** In one run before the fix, a TCP connection was refused after a confirmed assignment, and no log was kept.
 From reading, a desk resets a call whose SYN its kernel has repeated before the desk has read the first one (`age_of_call`). That would need a stall of a second.
 
-**Test.** `what_the_only_relay_drops_after_a_stall_is_sent_again` missed 31% before. The tunnel's test is unchanged.
+**Test.** `what_the_only_relay_drops_after_a_stall_is_sent_again` missed 31% before. The tunnel's test is unchanged, and passed 30 of 30 runs with stops.
+In an earlier series of 30, two runs ended together with no output, at about the time when the shell that had started them exited. That was not traced.

@@ -15,4 +15,4 @@ It does not guess the next hop from a packet's address, which NAT on the crane m
 
 **Not changed.** While control stays the same, such a packet may still be late with no word. A crane that is cut off drops nothing until it hears of the change.
 
-**Test.** `what_the_cranes_kernel_holds_for_a_silent_neighbour_is_dropped_at_a_change_of_control`.
+**Test.** `what_the_cranes_kernel_holds_for_a_silent_neighbour_is_dropped_at_a_change_of_control` failed before.

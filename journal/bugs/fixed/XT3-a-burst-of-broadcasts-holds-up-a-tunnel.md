@@ -12,4 +12,4 @@ Found by `a_burst_for_a_group_is_not_kept_once_for_each_peer`, on crowded cores.
 
 **Cost.** A packet for one peer can overtake a broadcast. A worker keeps up to 4 MiB of them, and refuses and counts the rest. Those that wait there during a reload go to the new streams, and at a stop they are dropped with no count.
 
-**Test.** `each_peer_gets_each_packet_in_order_and_no_turn_makes_many_copies`, which came with the queue. The test that found it is unchanged.
+**Test.** `each_peer_gets_each_packet_in_order_and_no_turn_makes_many_copies`, which came with the queue. The test that found it is unchanged, and takes 0.8 s, against 5.9.

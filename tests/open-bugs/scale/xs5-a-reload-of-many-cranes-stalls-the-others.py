@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""XS5. A reload that changes many cranes stalls those that it does not change, and gives some of the changed ones to the standby.
+"""XS5. A reload that changes many cranes stalls those that it does not change for over 20 ms.
 
 A host has 1,000 mostly idle cranes on one core, which is slowed until they use half of it. A reload lowers the path's `rate`
 for half of them. Eight of the others have commands. With --control it lowers the rate of 16.
@@ -37,7 +37,7 @@ def play():
         f"the reload took {took:.1f} s; the unchanged cranes had no command for up to {longest:.2f} s; the standby has {moved} cranes"
     )
     return (
-        longest > 0.12 or moved
+        longest > 0.03 or moved
     ) and f"a reload stopped other cranes' commands for {longest:.2f} s, and gave {moved} cranes to the standby"
 
 

@@ -18,9 +18,9 @@ use super::verdict::Verdict;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings};
 
-/// The next batch begins once each worker has slept for this share of a look. A look holds a tick, which is when they work.
+/// The next batch begins once each worker has slept for this share of a look. A look holds three ticks, since their work is uneven.
 const LEAST_IDLE: f64 = 0.3;
-const LOOK: Duration = Duration::from_millis(20);
+const LOOK: Duration = Duration::from_millis(60);
 /// It waits for that at most so long, and all together so long. `hawser reload` gives up after 80 s.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const ALL_WAITS: Duration = Duration::from_secs(50);
