@@ -55,6 +55,10 @@ pub(super) struct Desk {
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
+    /// The last end that its crane's session has not outlasted. The crane may have obeyed that.
+    pub unanswered: Option<Ended>,
+    /// The last grant that it has left for another of this host's. Its claims say for how long that has a trail.
+    pub left: Option<Grant>,
     /// The crane that has ended its drive since its last claim.
     pub freed: Option<u16>,
     /// What it is told, and the ticket of that.
@@ -153,6 +157,7 @@ impl Desk {
                 assignment: Assignment { operator, ..it.assignment.clone() },
                 began: it.began?,
                 revision: it.revision,
+                began_ns: it.began_at.as_nanos(),
                 is_confirmed: it.is_confirmed,
                 has_crane: it.is_listed,
                 takes_commands: it.drives && it.step >= Step::Desk,
@@ -285,7 +290,7 @@ impl Host {
         self.compare_service(number);
         self.compare_operator(number);
         self.compare_drivers(number);
-        self.advance(number);
+        self.advance(now, number);
         self.follow_turns(now, number);
         self.settle_releases(Some(now), number);
         self.ask_about_claim(number);
@@ -440,7 +445,7 @@ impl Host {
             let is_unserved = desk.claim.as_ref().is_some_and(|it| !it.holding.is_served);
             is_heard
                 && (is_unserved || it.drives_directly())
-                && self.cranes.get(&it.crane).is_some_and(|crane| crane.name == it.name)
+                && self.cranes.get(&it.crane).map_or(is_unserved, |crane| crane.name == it.name)
         };
         let (assignment, is_confirmed) = match (&desk.service, desk.claimed().filter(is_waiting)) {
             (Some(it), _) => (Some(it.assignment.clone()), is_current && it.step == Step::Done),
@@ -454,6 +459,18 @@ impl Host {
             false => desk.service.as_ref().is_some_and(|it| it.is_listed),
         };
         Some(Listing { assignment, is_confirmed, is_served })
+    }
+
+    /// Whether the desk says that it gets a crane, and this host gives it none.
+    pub fn is_served_elsewhere(&self, number: u16) -> bool {
+        let desk = self.desks.get(&number).filter(|it| it.is_heard && it.service.is_none());
+        let claim = desk.filter(|it| it.claimed().is_some()).and_then(|it| it.claim.as_ref());
+        claim.is_some_and(|it| it.holding.is_served)
+    }
+
+    /// The desk that a crane's record has in control.
+    pub fn driver(&self, crane: u16) -> Option<u16> {
+        Some(self.cranes.get(&crane)?.driver?.desk)
     }
 
     /// A drive that the host knows only from the crane's record.

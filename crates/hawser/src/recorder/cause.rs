@@ -15,6 +15,8 @@ const MARGIN_MS: u64 = 300;
 const LATE: f64 = 0.9;
 /// The share of two steps' packets that a path must lose to count as failing. It is four times the promised 5%.
 const LOSSY: f64 = 0.2;
+/// Steps that lose a smaller share have single losses, which are no one gap.
+const DENSE: f64 = 0.25;
 /// A sender whose paths are cut keeps its rate for at least so long.
 const KEEPS_SENDING_MS: u64 = 100;
 /// The shares of those packets that the best path and the average one lack after a silence: at least, if they were
@@ -122,11 +124,23 @@ impl<'a> Evidence<'a> {
     }
 
     /// The longest time in which one direction's messages did not get through.
-    pub fn gap_ms(&self) -> u64 {
+    pub fn longest_gap_ms(&self) -> u64 {
+        self.without_messages_ms(DENSE)
+    }
+
+    /// The same, with all the losses of steps in a row as one gap, however many messages came between them.
+    fn gap_ms(&self) -> u64 {
+        self.without_messages_ms(0.0)
+    }
+
+    /// A step that has lost no more than this `share` ends a gap.
+    fn without_messages_ms(&self, share: f64) -> u64 {
         // Losses are reported in lumps, so their number counts as well as their times.
         let by_count = |lost: fn(&Step) -> u32, all: fn(&Step) -> u32| {
+            let ends = |it: &Step| f64::from(lost(it)) <= f64::from(all(it)) * share;
+            let most = self.steps().split_inclusive(ends).map(|run| sum(run, lost)).max();
             let steps = &self.trace.steps;
-            self.longest_run(lost) * sum(steps, |it| it.ms) / sum(steps, all).max(1)
+            most.unwrap_or(0) * sum(steps, |it| it.ms) / sum(steps, all).max(1)
         };
         let inwards =
             by_count(|it| it.lost.into(), |it| u32::from(it.lost) + u32::from(it.received));
@@ -164,8 +178,12 @@ impl<'a> Evidence<'a> {
         };
         let around = self.loss_around(&longest);
         let cause = match (of_pause, self.of_losses(longest.ms)) {
-            (Some(Cause::PathsDown), _) if pause_ms < NO_CHANCE_MS && around > LOSSY => {
-                Cause::Unknown
+            (Some(Cause::PathsDown), of_losses) if pause_ms < NO_CHANCE_MS && around > LOSSY => {
+                if of_losses == Cause::PathsLossy {
+                    of_losses
+                } else {
+                    Cause::Unknown
+                }
             }
             (Some(Cause::PathsDown), _) if pause_ms >= NO_CHANCE_MS / 2 && around < LOSSY / 2.0 => {
                 Cause::PathsDown
@@ -203,15 +221,19 @@ impl<'a> Evidence<'a> {
         let mean = lacking.iter().map(|it| it.min(1.0)).sum::<f64>() / lacking.len() as f64;
         let absent_ms = sum(&steps[end..steps.len().min(end + 2)], |it| it.absent_ms);
         // A cut makes one silence, and heavy loss makes many.
-        let stands_out = ms * 3 > self.total(|it| it.unheard_ms) * 2 || ms >= NO_CHANCE_MS;
-        match direction {
-            _ if are_late => Some(Cause::PathsSlow),
-            _ if least > CUT[0] && mean > CUT[1] => {
-                (were_dark && stands_out).then_some(Cause::PathsDown)
-            }
-            _ if least > INTACT[0] || mean > INTACT[1] => None,
-            Direction::Receive if absent_ms * 2 > ms => Some(Cause::PeerStalled),
-            _ => (ms >= self.deadline_ms).then_some(Cause::PathsSlow),
+        let stands_out = were_dark && ms * 3 > self.total(|it| it.unheard_ms) * 2;
+        // A peer that is stopped between writing and sending its packets sends a few late ones first.
+        let was_absent = direction == Direction::Receive && absent_ms * 2 > ms;
+        if are_late && !was_absent {
+            Some(Cause::PathsSlow)
+        } else if least > CUT[0] && mean > CUT[1] {
+            (stands_out || ms >= NO_CHANCE_MS).then_some(Cause::PathsDown)
+        } else if least > INTACT[0] || mean > INTACT[1] {
+            None
+        } else if was_absent {
+            Some(Cause::PeerStalled)
+        } else {
+            (ms >= self.deadline_ms).then_some(Cause::PathsSlow)
         }
     }
 
@@ -244,10 +266,11 @@ impl<'a> Evidence<'a> {
             false => (Direction::Send, outwards),
         };
         let paths = Vec::from_iter(self.working(direction));
-        let all_at_once = |fails: &dyn Fn(Packets) -> bool| {
-            let mut pairs = self.within.clone().skip(1).filter(|_| !paths.is_empty());
-            pairs.any(|end| paths.iter().all(|path| fails(path[end - 1].merged(path[end]))))
+        let times_all = |fails: &dyn Fn(Packets) -> bool| {
+            let pairs = self.within.clone().skip(1).filter(|_| !paths.is_empty());
+            pairs.filter(|&end| paths.iter().all(|it| fails(it[end - 1].merged(it[end])))).count()
         };
+        let all_at_once = |fails: &dyn Fn(Packets) -> bool| times_all(fails) > 0;
         let is_late = |it: Packets| f64::from(it.delay_ms) >= self.deadline_ms as f64 * LATE;
         let is_lossy = |it: Packets| {
             f64::from(it.missing) > (f64::from(it.arrived) + f64::from(it.missing)) * LOSSY
@@ -270,7 +293,7 @@ impl<'a> Evidence<'a> {
             // A message is also late if this end is held up while it hands that over.
             let has_stalled = self.total(|it| it.stalled_ms) * 2 > self.gap_ms();
             if has_stalled || all_at_once(&is_late) { Cause::Unknown } else { Cause::Undelivered }
-        } else if all_at_once(&is_late) {
+        } else if times_all(&is_late) * 2 > times_all(&|it| is_lossy(it) && !is_late(it)) {
             Cause::PathsSlow
         } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {
             if has_holes { Cause::PathsLossy } else { Cause::Unknown }
