@@ -58,7 +58,7 @@ const RTCP: &[u8] = b"\x80\xc9\0\x01DESK\x80\xcc\0\x03DESKtest";
 struct Site {
     _writers: Background,
     nodes: Vec<Service>,
-    _relay: Service,
+    relay: Service,
     fixture: Fixture,
     applications: Rc<Applications>,
     round: u32,
@@ -108,7 +108,7 @@ impl Site {
         let (writer, mut numbers) =
             (UdpSocket::bind("127.0.0.1:0").unwrap(), (0..=u16::MAX).cycle());
         let site = Self {
-            _relay: fixture.start("relay fleet/relays/a-1.toml"),
+            relay: fixture.start("relay fleet/relays/a-1.toml"),
             nodes: files.map(start).collect(),
             _writers: Background::repeat(move || {
                 let number = numbers.next().unwrap().to_be_bytes();
@@ -289,19 +289,62 @@ fn a_direct_drive_outlasts_a_longer_distance_and_ends_with_a_shorter_one() {
 }
 
 #[test]
-fn a_direct_drive_gets_a_new_connection_for_its_hosts_new_min_delay() {
+fn a_direct_drive_gets_a_new_connection_only_for_a_min_delay_below_that_of_its_start() {
     let Some(applications) = Applications::open() else { return };
     let mut site = Site::start(applications, ("direct", "north-1 = '1-3'"));
-    site.expect_drive(1);
     let epochs = |site: &Site| {
         site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count()
     };
-    eventually("the log has the first epoch", || epochs(&site) > 0);
+    let roll_out = |site: &mut Site, from, to| {
+        let lines = site.causes(DESK).len();
+        site.edit(from, to);
+        site.reload(HOST);
+        eventually("the desk has followed", || site.causes(DESK).len() > lines);
+        site.expect_drive(1);
+    };
+    roll_out(&mut site, "name = \"a\"", "name = 'a', min_delay = '2us'");
+    site.command("desk release desk-0001");
+    site.control();
+    site.expect_drive(1);
+    eventually("the log has that drive", || {
+        site.causes(DESK).ends_with(&["released".into(), "assigned".into()])
+            && epochs(&site)
+                > site
+                    .lines(DESK, "epoch_ended")
+                    .iter()
+                    .filter(|it| it["stream"] == "video")
+                    .count()
+    });
     let before = epochs(&site);
-    site.edit("name = \"a\"", "name = 'a', min_delay = '1us'");
-    site.reload(HOST);
+    roll_out(&mut site, "'2us'", "'3us'");
+    roll_out(&mut site, "'3us'", "'2us'");
+    assert_eq!(epochs(&site), before);
+    roll_out(&mut site, "'2us'", "'1us'");
     eventually("the drive's video has begun anew", || epochs(&site) > before);
     site.expect_drive(1);
+}
+
+/// The relay stands still, so the crane cannot end the old epoch.
+#[test]
+fn a_direct_driver_gets_nothing_by_the_old_deadline_once_its_reload_has_returned() {
+    let Some(applications) = Applications::open() else { return };
+    let mut site = Site::start(applications, ("direct", "north-1 = '1-3'"));
+    site.expect_drive(1);
+    site.relay.signal(Signal::STOP);
+    site.edit("\"2s\"", "\"100ms\"");
+    site.reload(DESK);
+    let [player, _] = &site.applications.videos[0];
+    let mark = b"\x80\x60\0\0\0\0\0\0SSRCstale";
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(mark, "127.0.2.1:7300").unwrap();
+    thread::sleep(Duration::from_millis(150));
+    read(player);
+    site.relay.signal(Signal::CONT);
+    let mut pictures = Vec::new();
+    eventually("the picture is back", || {
+        pictures.extend(read(player));
+        pictures.len() > 200
+    });
+    assert!(!pictures.iter().any(|it| it.ends_with(b"stale")));
 }
 
 #[test]

@@ -446,13 +446,17 @@ impl Worker {
             .collect()
     }
 
-    /// At a desk. A connection with the same key and claims goes on, and so do its streams with the same names.
+    /// At a desk. A connection with the same key goes on unless a claim that it counts on is withdrawn, and so do its
+    /// streams with the same names.
     fn set_own_drive(&mut self, wanted: Option<PeerSettings>) -> Result<(), Error> {
         let is_kept = |old: &PeerSettings| {
-            let claims = |it: &PathConfig| (it.min_delay, it.min_delay_back, it.mtu, it.metered);
+            let is_claimed = |(old, new): (&PathConfig, &PathConfig)| {
+                new.min_delay >= old.min_delay && new.min_delay_back >= old.min_delay_back
+            };
             wanted.as_ref().map(|it| (&old.config, &it.config)).is_some_and(|(old, new)| {
-                (&new.key, new.clock_error) == (&old.key, old.clock_error)
-                    && new.paths.iter().map(claims).eq(old.paths.iter().map(claims))
+                (&new.key, new.paths.len()) == (&old.key, old.paths.len())
+                    && old.clock_error.is_none_or(|old| new.clock_error.is_some_and(|it| it <= old))
+                    && old.paths.iter().zip(&new.paths).all(is_claimed)
             })
         };
         if let Some(old) = self.own_drive.take_if(|it| !is_kept(it)) {
@@ -460,7 +464,14 @@ impl Worker {
             self.hang_up(handle);
             self.remove_connection(handle);
         }
-        let Some(new) = wanted else { return Ok(()) };
+        let Some(mut new) = wanted else { return Ok(()) };
+        // A connection keeps the claims of its start.
+        if let Some(PeerSettings { config: old, .. }) = &self.own_drive {
+            new.config.clock_error = old.clock_error;
+            for (new, old) in new.config.paths.iter_mut().zip(&old.paths) {
+                (new.min_delay, new.min_delay_back) = (old.min_delay, old.min_delay_back);
+            }
+        }
         let Some(old) = self.own_drive.replace(new.clone()) else {
             return self.start_peer(&new, None).inspect_err(|_| self.own_drive = None);
         };
