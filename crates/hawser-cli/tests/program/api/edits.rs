@@ -293,7 +293,7 @@ fn a_direct_drive_gets_a_new_connection_only_for_a_min_delay_below_that_of_its_s
     let Some(applications) = Applications::open() else { return };
     let mut site = Site::start(applications, ("direct", "north-1 = '1-3'"));
     let epochs = |site: &Site| {
-        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "video").count()
+        site.lines(DESK, "new_epoch").iter().filter(|it| it["stream"] == "commands").count()
     };
     let roll_out = |site: &mut Site, from, to| {
         let lines = site.causes(DESK).len();
@@ -312,7 +312,7 @@ fn a_direct_drive_gets_a_new_connection_only_for_a_min_delay_below_that_of_its_s
                 > site
                     .lines(DESK, "epoch_ended")
                     .iter()
-                    .filter(|it| it["stream"] == "video")
+                    .filter(|it| it["stream"] == "commands")
                     .count()
     });
     let before = epochs(&site);
@@ -320,7 +320,7 @@ fn a_direct_drive_gets_a_new_connection_only_for_a_min_delay_below_that_of_its_s
     roll_out(&mut site, "'3us'", "'2us'");
     assert_eq!(epochs(&site), before);
     roll_out(&mut site, "'2us'", "'1us'");
-    eventually("the drive's video has begun anew", || epochs(&site) > before);
+    eventually("its commands have begun anew", || epochs(&site) > before);
     site.expect_drive(1);
 }
 
