@@ -88,6 +88,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             origin: Some(17),
         },
         StreamFrame::Finishing { number },
+        StreamFrame::Longest { number, packets: 50 },
         StreamFrame::Question(Box::new(Question {
             number: 300,
             until: Some(Time::default() + TICK),

@@ -2,12 +2,15 @@
 
 use hawser_wire::{Priority, StreamId, Time, TimeDelta};
 
+use super::lengths::Lengths;
 use crate::StreamRank;
 
 /// Most of the cost of a stream with fewer packets a second is its control packets, which a pause does not stop.
 const MIN_PAUSED_RATE: u64 = 100;
 /// A stream may be ahead of that rate by this much, and still be *slow*.
 const BURST: TimeDelta = TimeDelta::from_secs(1);
+/// A paused stream is slow again from here on. The gap keeps an uneven one from resuming with each count.
+const SLOW_AGAIN: TimeDelta = TimeDelta::from_millis(800);
 /// The same for having no place. A fast stream is further ahead after one tick, while it still counts as slow.
 const SMALL_BURST: TimeDelta = TimeDelta::from_millis(150);
 /// The time over which rates are averaged. Frames make a shorter one uneven.
@@ -48,9 +51,10 @@ pub struct Paced<'a> {
 pub struct Pace {
     /// When the bucket will be empty.
     empty_at: Time,
-    /// All its packets so far, and those of its last message.
+    /// All its packets so far, and when they last grew.
     packets: u64,
-    last_message: u64,
+    counted_at: Option<Time>,
+    lengths: Lengths,
     /// With none, it has its connection's.
     pub rank: Option<StreamRank>,
     place: Place,
@@ -74,29 +78,61 @@ struct Rates {
 }
 
 impl Pace {
-    #[inline]
-    pub fn count(&mut self, now: Time, packets: u64) {
-        let time = TimeDelta::from_secs(1) / MIN_PAUSED_RATE * packets.min(2 * MIN_PAUSED_RATE);
-        self.empty_at = (self.empty_at.max(now) + time).min(now + BURST * 2);
+    /// Counts packets that were sent since the last ones. After a cut, a receiver learns of many at once.
+    pub fn count_received(&mut self, now: Time, packets: u64) {
+        let since = if packets > 0 { self.counted_at.replace(now) } else { None };
         self.packets = self.packets.wrapping_add(packets);
-        self.set_place(now, self.place);
+        self.fill([since.unwrap_or(now), now], packets as f64);
     }
 
     #[inline]
     pub fn count_message(&mut self, now: Time, packets: u64) {
-        self.last_message = packets;
+        self.lengths.note(now, packets);
         self.count(now, packets);
     }
 
     /// Counts messages whose length is not known.
     pub fn count_skipped(&mut self, now: Time, messages: u64) {
-        self.count(now, messages.saturating_mul(self.last_message.max(1)));
+        self.count(now, messages.saturating_mul(self.lengths.last()));
+    }
+
+    /// Notes the length of a message that is only numbered.
+    pub fn sample(&mut self, now: Time, packets: u64) {
+        self.lengths.note(now, packets);
+        self.lengths.longest().into_iter().for_each(|it| self.limit_length(it));
+    }
+
+    /// See [`Lengths`].
+    pub fn lengths(&self) -> &Lengths {
+        &self.lengths
+    }
+
+    /// A paused stream's messages now take at most so many `packets` each.
+    pub fn limit_length(&mut self, packets: u64) {
+        let Rates { packets: before, messages, demand, .. } = &mut self.rates;
+        let most = *messages * packets.max(1) as f64;
+        if self.is_paused && most < *before {
+            (*demand, *before) = (*demand * most / *before, most);
+        }
+    }
+
+    #[inline]
+    fn count(&mut self, now: Time, packets: u64) {
+        self.packets = self.packets.wrapping_add(packets);
+        self.fill([now; 2], packets as f64);
+    }
+
+    #[inline]
+    fn fill(&mut self, [since, now]: [Time; 2], packets: f64) {
+        let time = (TimeDelta::from_secs(1) / MIN_PAUSED_RATE).scaled(packets.min(u32::MAX.into()));
+        self.empty_at = (self.empty_at.max(since) + time).min(now + BURST * 2);
+        self.is_paused |= self.place == Place::Paused && !self.is_slow(now);
     }
 
     /// A slow stream runs wherever it stands. Returns whether this has paused or resumed it.
-    #[inline]
     pub fn set_place(&mut self, now: Time, place: Place) -> bool {
-        let is_paused = place == Place::Paused && !self.is_slow(now);
+        let most = if self.is_paused { SLOW_AGAIN } else { BURST };
+        let is_paused = place == Place::Paused && self.empty_at - now > most;
         self.place = place;
         std::mem::replace(&mut self.is_paused, is_paused) != is_paused
     }
@@ -111,7 +147,7 @@ impl Pace {
         (self.empty_at - now > SMALL_BURST && !self.is_paused).then_some(place)
     }
 
-    /// A paused stream is not, since its packets can no longer be counted.
+    /// A paused stream is not, until it is [given its place](Self::set_place) again.
     pub fn is_slow(&self, now: Time) -> bool {
         self.empty_at - now <= BURST && !self.is_paused
     }
@@ -146,7 +182,12 @@ impl Pace {
             average(&mut rates.messages, messages);
             rates.demand = load(rates.packets, rates.messages);
         }
-        rates.demand
+        let (demand, each) = (rates.demand, rates.packets / rates.messages.max(f64::EPSILON));
+        // Its sender makes no packets that could be counted.
+        if self.is_paused && arrived.is_some() {
+            self.fill([now - since, now], counts[1] as f64 * each);
+        }
+        demand
     }
 }
 
@@ -189,10 +230,12 @@ mod tests {
     #[test]
     fn a_pause_lasts_until_the_stream_is_resumed() {
         let (mut pace, later) = (Pace::default(), Time::default() + TimeDelta::from_secs(60));
-        pace.count(Time::default(), 1_000);
         for (now, is_paused) in [(Time::default(), true), (later, true), (later, false)] {
+            pace.count(now, 1_000);
             pace.set_place(now, if is_paused { Place::Paused } else { Place::default() });
+            pace.count(now + TimeDelta::from_secs(30), 0);
             assert_eq!(pace.is_paused(), is_paused);
+            pace.empty_at = now;
         }
     }
 }
