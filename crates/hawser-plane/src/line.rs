@@ -124,6 +124,8 @@ pub struct Load {
 pub struct Inputs {
     /// Those of its connections, whether it has taken them in or shed them.
     pub honest: u64,
+    /// Those of them that were shed because they had waited until their deadline.
+    pub late: u64,
     /// A connection has refused them, or sends more than is fair.
     pub junk: u64,
     /// The time for floods of datagrams that anyone could have sent.
@@ -343,7 +345,9 @@ impl Line {
         last_wait: TimeDelta,
     ) -> f64 {
         let Load { wait, overflows, .. } = self.load;
-        let shed = (1.0 - self.last_place(wait)).min(1.0);
+        // No stall excuses a wait beyond the deadline, and to shed all that keeps the wait from growing.
+        let late = inputs.late as f64 / inputs.honest.max(1) as f64;
+        let shed = (1.0 - self.last_place(wait)).max(late).min(1.0);
         let saved = (shed * (1.0 - SHED_COST)).max(window.shed * (1.0 - NUMBERED_COST));
         // A socket tells of what it dropped in a stall only as the thread catches up.
         let dropped =

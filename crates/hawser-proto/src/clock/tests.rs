@@ -58,6 +58,7 @@ impl Fixture {
             rush: false,
             rests: false,
             overflows: false,
+            aside: false,
             echo: Some(Echo { path: self.route[0], left, arrived }),
             wall: Some(WallOffset(AHEAD.as_nanos() as i64)),
         };

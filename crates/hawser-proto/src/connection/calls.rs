@@ -34,7 +34,8 @@ impl Connection {
     pub(super) fn is_paced(&self, now: Time) -> bool {
         let Some(session) = self.confirmed_session() else { return self.is_in_rush(now) };
         let load = self.thread_load.max(session.peer_load);
-        session.is_unused(now) && (load >= ThreadLoad::High || self.is_in_rush(now))
+        session.is_aside()
+            || (session.is_unused(now) && (load >= ThreadLoad::High || self.is_in_rush(now)))
     }
 
     /// Begins to call when there is no peer, or when its control packets are overdue.
@@ -153,6 +154,7 @@ impl Connection {
             }
             _ => TimeDelta::ZERO,
         };
-        self.activity.set_keep_alive(self.config.keep_alive.max(stretched));
+        let keep_alive = self.config.keep_alive.max(stretched);
+        self.activity.set_keep_alive(if self.is_aside() { FULL_KEEP_ALIVE } else { keep_alive });
     }
 }

@@ -253,6 +253,7 @@ mod tests {
             rush: false,
             rests: false,
             overflows: false,
+            aside: false,
             echo,
             wall,
             report,

@@ -70,6 +70,11 @@ impl Connection {
 
     /// Keeps the connection busy until the peer has had time to report the message as lost.
     pub(super) fn note_message(&mut self, now: Time, stream: StreamId) {
+        if let Some(session) = self.session.as_mut().filter(|it| it.is_aside()) {
+            session.used_at = session.used_at.max(now);
+            self.senders.wake(now, stream);
+            return;
+        }
         self.hasten_mark(stream);
         self.activity.handle_message(now);
         let was_idle = self.senders.wake(now, stream);

@@ -55,12 +55,18 @@ impl Yielding {
     }
 
     /// It tells of silence only in a packet that `wants_answer`, since an idle crane may not have sent anything.
-    pub fn frame(&self, now: Time, desk: &Desk, wants_answer: bool) -> Option<Yield> {
+    pub fn frame(
+        &self,
+        now: Time,
+        desk: &Desk,
+        wants_answer: bool,
+        aside_since: Option<Time>,
+    ) -> Option<Yield> {
         match self.leaves_at {
             // Its last tick as a controller may have been in a drain that has long ended.
             Some(at) if at <= now && desk.is_draining() => Some(Yield::Now),
             _ => {
-                let stalled = self.stalls.recent(now);
+                let stalled = self.stalls.recent(now).max(aside_since.map(|it| now - it));
                 let deaf = wants_answer.then(|| self.silence - self.absence);
                 let reason = if deaf > stalled { Yield::Deaf } else { Yield::Lost };
                 stalled.max(deaf).filter(|&it| it >= TOLD_FROM).map(reason)

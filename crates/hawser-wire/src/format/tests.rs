@@ -30,6 +30,7 @@ fn bare_control() -> Control {
         rush: false,
         rests: true,
         overflows: true,
+        aside: true,
         echo,
         wall,
         report,

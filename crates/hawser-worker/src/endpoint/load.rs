@@ -66,7 +66,8 @@ impl Endpoint {
             MODERATE_FROM.. => ThreadLoad::Moderate,
             _ => ThreadLoad::Light,
         };
-        let is_late = overflows || wait.max(self.line.turn_wait()) > LATE_FROM;
+        let held = self.newcomers.first().map_or(TimeDelta::ZERO, |(_, since)| now - since);
+        let is_late = overflows || wait.max(self.line.turn_wait()).max(held) > LATE_FROM;
         let connection = &mut self.slots[handle.0].connection;
         connection.set_thread_load(now, load, is_late, self.meter.is_crowded);
         connection.expect_absence(absence);

@@ -48,7 +48,19 @@ pub(super) struct Strain {
 pub(super) struct Costs {
     /// The time that the connections have lately taken, in seconds: those with no stream in front of the line, and the others.
     used: [f64; 2],
+    /// The part of the first that went to connections with messages.
+    slow: f64,
     moved_at: Time,
+}
+
+impl Costs {
+    pub fn share_of_running(&self) -> f64 {
+        self.used[1] / (self.used[0] + self.used[1])
+    }
+
+    pub fn share_of_slow_connections(&self) -> f64 {
+        self.slow / (self.used[0] + self.used[1])
+    }
 }
 
 /// The time for which some connection's alarm has stood.
@@ -104,7 +116,11 @@ impl Endpoint {
             || self.fair_queue.is_busy()
         {
             self.measure_streams();
-            self.place_streams(self.step(factor));
+            // Connections are the last to go, and so the first to come back.
+            let for_streams = if self.aside > 0 { factor.min(1.0) } else { factor };
+            self.place_streams(self.step(for_streams));
+            self.aside = self.place_connections(factor);
+            self.line.is_drawn |= self.aside > 0;
         }
         // It has nothing to pause, or so little of its core that it catches up only just before it loses that again.
         let is_starved = load.busy >= STARVED_BUSY && load.peak > STARVED_WAIT && !load.is_flooded;
@@ -139,6 +155,7 @@ impl Endpoint {
     fn measure_streams(&mut self) {
         let mut slack = None;
         self.costs.used = self.costs.used.map(|it| it / 2.0);
+        self.costs.slow /= 2.0;
         for (slot, Slot { connection, lag, place, used, .. }) in &mut self.slots {
             *place = None;
             let handle = ConnectionHandle(slot);
@@ -152,7 +169,11 @@ impl Endpoint {
                 runs |= load.place != Place::Paused;
                 self.order.entries.push(Entry { handle, rank, lags, is_on_trial, load });
             });
-            self.costs.used[usize::from(runs)] += std::mem::take(used).as_secs_f64();
+            let used = std::mem::take(used).as_secs_f64();
+            self.costs.used[usize::from(runs)] += used;
+            if !runs && connection.has_messages(self.clock) && !connection.has_put_aside() {
+                self.costs.slow += used * weight;
+            }
             slack = slack.into_iter().chain(connection.slack_of_quickest_path()).min();
         }
         self.line.slack = slack;
@@ -160,9 +181,8 @@ impl Endpoint {
 
     /// The factor on the running rate, if the thread's load is to change by `factor`.
     fn step(&self, factor: f64) -> f64 {
-        let Costs { used: [others, running], moved_at } = self.costs;
-        let running = (running / (running + others)).max(LEAST_RUNNING);
-        let stood = (self.clock - moved_at).as_secs_f64() / DOUBT_LASTS.as_secs_f64();
+        let running = self.costs.share_of_running().max(LEAST_RUNNING);
+        let stood = (self.clock - self.costs.moved_at).as_secs_f64() / DOUBT_LASTS.as_secs_f64();
         let gain = if factor > 1.0 { 1.0 + stood } else { 1.0 } / SAVED_BY_A_PAUSE;
         (1.0 + (factor - 1.0) * gain / running).max(LEAST_KEPT[usize::from(self.line.is_drawn)])
     }
@@ -219,7 +239,7 @@ impl Endpoint {
     }
 
     /// Raises the alarm once in each time of strain, when that has lasted for `patience`.
-    fn note_strain(&mut self, handle: ConnectionHandle, patience: TimeDelta) {
+    pub(super) fn note_strain(&mut self, handle: ConnectionHandle, patience: TimeDelta) {
         let (now, Slot { connection, strain, .. }) = (self.clock, &mut self.slots[handle.0]);
         let gap = now - std::mem::replace(&mut strain.last, now);
         if gap > BREAK + self.line.stall().min(ALARM_AFTER) {

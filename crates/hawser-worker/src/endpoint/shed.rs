@@ -6,7 +6,8 @@
 //! 2. Those whose messages are past their deadline, as after a stall.
 //! 3. Those that have waited for longer than their stream's place in front of the [line](hawser_plane::line) allows.
 //!
-//! Control packets are always read, since they reveal the losses and carry the pauses. A packet that is shed, or that a
+//! Control packets are read, since they reveal the losses and carry the pauses. Only the backlog of a thread that has just
+//! put connections [aside](super::aside) is passed over, since it is mostly those, and newer ones say the same. A packet that is shed, or that a
 //! socket drops because the thread was away, was not lost on its path. So the reports count it as arrived, and its
 //! sender adds no repairs for it.
 
@@ -34,6 +35,8 @@ pub(super) struct Absence {
     back_at: Time,
     /// Until when its queue may be what a long absence has left.
     recovers_until: Time,
+    /// The control packets that arrived before this are a backlog that it has no time for.
+    skips_until: Time,
     /// The next batch shows an overflow.
     has_overflowed: bool,
     /// When the present batch began, if it shows one that is the thread's fault.
@@ -82,6 +85,7 @@ impl Endpoint {
         }
         self.line.inputs.honest += 1;
         self.drops.overflowed += u64::from(worth.is_needed);
+        self.line.inputs.late += u64::from(worth.is_needed && waited > worth.may_wait);
         // One burst can overflow the socket of a thread that has room, so that alone is no reason for the alarm.
         if worth.is_needed && is_late {
             self.note_loss(handle);
@@ -115,10 +119,19 @@ impl Endpoint {
 
     /// Drops a request that a stall has held up, and returns whether it has. Its caller has repeated it since. To answer
     /// each would make the next ones wait as long, so that many idle peers would keep the thread behind.
+    /// The same goes for the control packets of a [skipped backlog](Absence::skip_backlog).
     pub(super) fn drops_stale(&mut self, driver: &mut impl Driver, input: Input) -> bool {
-        let is_stale = self.clock < self.absence.recovers_until
-            && self.clock - input.envelope().arrived > STALE_REQUEST
-            && input.is_repeated_request();
+        let arrived = input.envelope().arrived;
+        let is_skipped = matches!(input, Input::Record(_, head) if head.kind == Kind::Control)
+            && arrived < self.absence.skips_until
+            && self.clock - arrived > self.line.usable_slack();
+        if is_skipped {
+            self.absence.overflowed_at[input.path()] = Some(self.clock);
+        }
+        let is_stale = is_skipped
+            || (self.clock < self.absence.recovers_until
+                && self.clock - arrived > STALE_REQUEST
+                && input.is_repeated_request());
         if is_stale {
             self.drops.count(Err(DropReason::Stale));
             driver.count_shed();
@@ -141,6 +154,11 @@ impl Absence {
         let is_at_fault = is_busy || now - self.back_at < TICK;
         self.batch_overflowed_at =
             (std::mem::take(&mut self.has_overflowed) && is_at_fault).then_some(now);
+    }
+
+    /// Gives up the control packets that wait, and those that the peers send before they hear why. It counts as an overflow.
+    pub fn skip_backlog(&mut self, now: Time) {
+        self.skips_until = now + STALE_REQUEST;
     }
 
     /// Call it for each authentic datagram of the batch.

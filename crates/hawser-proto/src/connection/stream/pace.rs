@@ -59,6 +59,8 @@ pub struct Pace {
     pub rank: Option<StreamRank>,
     place: Place,
     is_paused: bool,
+    /// This end has put its whole connection aside.
+    pub is_aside: bool,
     rates: Rates,
 }
 
@@ -154,7 +156,7 @@ impl Pace {
 
     /// Whether this end has paused it.
     pub fn is_paused(&self) -> bool {
-        self.is_paused
+        self.is_paused || self.is_aside
     }
 
     /// Returns the packets a second that it asks for. A peer can claim any number at no cost. So they count only as far

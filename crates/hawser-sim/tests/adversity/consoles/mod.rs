@@ -1,5 +1,6 @@
 //! Hand-over between consoles that have their own keys. Each [`Port`] is also judged by promise 7 when it is dropped.
 
+mod aside;
 mod disks;
 mod invitations;
 mod order;

@@ -1,0 +1,78 @@
+//! Which whole connections a thread puts aside, when its time goes to connections that have no stream left to pause.
+//!
+//! They stand in the [order](super::order) of their streams. Each costs about the same, since its ticks are most of that.
+
+use std::cmp::Reverse;
+
+use hawser_proto::StreamRank;
+use hawser_wire::TimeDelta;
+
+use super::{ConnectionHandle, Endpoint};
+
+/// Fewer connections fill no thread. If it is behind all the same, the cause is its host or other work.
+const FEWEST: usize = 16;
+/// Streams are paused first, until the connections that have none running take this share of the time.
+const NOTHING_TO_PAUSE: f64 = 0.75;
+/// If those with messages take less, the cause is others, such as idle ones after a stall.
+const LEAST_SHARE: f64 = 1.0 / 3.0;
+/// One step keeps at least the first share of the connections, and at most the second.
+const STEPS: [f64; 2] = [0.25, 2.0];
+
+impl Endpoint {
+    /// Changes the connections that it carries, if the thread's load is to change by `factor`. Returns how many are aside.
+    pub(super) fn place_connections(&mut self, factor: f64) -> usize {
+        let (now, was_any_aside) = (self.clock, self.aside > 0);
+        let share = self.costs.share_of_slow_connections();
+        let gives_up = factor < 1.0
+            && self.costs.share_of_running() <= 1.0 - NOTHING_TO_PAUSE
+            && share >= LEAST_SHARE
+            && self.is_losing_messages();
+        if !gives_up && !was_any_aside {
+            return 0;
+        }
+        let (mut carried, mut aside) = (Vec::new(), Vec::new());
+        for handle in Vec::from_iter(self.slots.iter().map(|(slot, _)| ConnectionHandle(slot))) {
+            let connection = &self.slots[handle.0].connection;
+            match (connection.has_messages(now), connection.has_put_aside()) {
+                (true, false) if connection.has_peer(self.turn_began) => carried.push(handle),
+                (true, true) => aside.push(handle),
+                (false, true) => self.connection_mut(handle).put_aside(now, false),
+                _ => {}
+            }
+        }
+        let step = (1.0 + (factor - 1.0) / share.max(LEAST_SHARE)).clamp(STEPS[0], STEPS[1]);
+        let wanted = ((carried.len() as f64 * step) as usize).max(FEWEST);
+        let moved = if gives_up && wanted < carried.len() {
+            self.sort_by_rank(&mut carried);
+            aside.extend(&carried[wanted..]);
+            self.absence.skip_backlog(now);
+            carried.split_off(wanted)
+        } else if factor > 1.0 && wanted > carried.len() {
+            self.sort_by_rank(&mut aside);
+            aside.drain(..aside.len().min(wanted - carried.len())).collect()
+        } else {
+            Vec::new()
+        };
+        if !moved.is_empty() {
+            self.line.note_step(now);
+            tracing::debug!(factor, share, wanted, aside = aside.len(), load = ?self.line.load, "put connections aside");
+        }
+        moved.into_iter().for_each(|it| self.connection_mut(it).put_aside(now, gives_up));
+        aside.iter().for_each(|&it| self.note_strain(it, TimeDelta::ZERO));
+        aside.len()
+    }
+
+    /// A queue that the messages can afford costs less than to give some connections up.
+    fn is_losing_messages(&self) -> bool {
+        let load = self.line.load;
+        load.overflows || self.line.slack.is_some_and(|slack| load.peak > slack / 2)
+    }
+
+    fn sort_by_rank(&mut self, handles: &mut [ConnectionHandle]) {
+        handles.sort_by_cached_key(|&handle| {
+            let StreamRank { is_unwanted, importance, id, copy, .. } =
+                self.slots[handle.0].connection.rank_as_a_whole();
+            (is_unwanted, Reverse(importance), id, copy, handle)
+        });
+    }
+}

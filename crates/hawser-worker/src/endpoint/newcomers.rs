@@ -1,0 +1,72 @@
+//! The input of connections that are still finding their peers, while a [rush](hawser_trunk::Rush) is on.
+//!
+//! A handshake costs as much as a hundred packets. If a thousand were done as they are read, the running connections'
+//! messages would wait behind them for seconds. So they wait here, and get the time that the others leave.
+
+use std::collections::VecDeque;
+
+use hawser_wire::Time;
+use rustc_hash::FxHashMap;
+
+use super::route::Input;
+use super::{ConnectionHandle, Driver, Endpoint};
+
+/// The most inputs that wait for one connection. Each is repeated until it is answered, so the oldest is dropped.
+const MOST_INPUTS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Newcomers {
+    inputs: FxHashMap<ConnectionHandle, VecDeque<(Input, Box<[u8]>)>>,
+    /// Each of those connections, and since when it has waited.
+    order: VecDeque<(ConnectionHandle, Time)>,
+}
+
+impl Newcomers {
+    #[inline]
+    pub fn has(&self, handle: ConnectionHandle) -> bool {
+        !self.order.is_empty() && self.inputs.contains_key(&handle)
+    }
+
+    /// The connection that has waited longest, and since when.
+    pub fn first(&self) -> Option<(ConnectionHandle, Time)> {
+        self.order.front().copied()
+    }
+
+    pub fn remove(&mut self, handle: ConnectionHandle) -> VecDeque<(Input, Box<[u8]>)> {
+        let Some(inputs) = self.inputs.remove(&handle) else { return VecDeque::new() };
+        let place = self.order.iter().position(|it| it.0 == handle);
+        place.and_then(|it| self.order.remove(it));
+        inputs
+    }
+}
+
+impl Endpoint {
+    /// Holds an input back if it is a newcomer's, and returns whether it has.
+    pub(super) fn holds_back(&mut self, handle: ConnectionHandle, input: Input, bytes: &[u8]) -> bool {
+        let is_new = |it: &Self| {
+            it.rush.is_on(it.clock) && it.connection(handle).is_newcomer(it.turn_began)
+        };
+        if input.is_data() || !(self.newcomers.has(handle) || is_new(self)) {
+            return false;
+        }
+        let Newcomers { inputs, order } = &mut self.newcomers;
+        let inputs = inputs.entry(handle).or_insert_with(|| {
+            order.push_back((handle, self.clock));
+            VecDeque::new()
+        });
+        inputs.push_back((input, bytes.into()));
+        if inputs.len() > MOST_INPUTS {
+            inputs.pop_front();
+            self.drops.overflowed += 1;
+        }
+        true
+    }
+
+    /// Gives a connection all that has been held back for it.
+    pub(super) fn admit(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        for (input, bytes) in self.newcomers.remove(handle) {
+            _ = self.handle_input(driver, handle, input, &bytes);
+            self.end_step(driver, handle);
+        }
+    }
+}
