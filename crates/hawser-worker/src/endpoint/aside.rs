@@ -23,7 +23,7 @@ impl Endpoint {
     pub(super) fn place_connections(&mut self, factor: f64) -> usize {
         let (now, was_any_aside) = (self.clock, self.aside > 0);
         let share = self.costs.share_of_slow_connections();
-        let gives_up = factor < 1.0
+        let gives_up = factor < 1.0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("aside"))); *OFF }
             && self.costs.share_of_running() <= 1.0 - NOTHING_TO_PAUSE
             && share >= LEAST_SHARE
             && self.is_losing_messages();
@@ -45,7 +45,7 @@ impl Endpoint {
         let moved = if gives_up && wanted < carried.len() {
             self.sort_by_rank(&mut carried);
             aside.extend(&carried[wanted..]);
-            self.absence.skip_backlog(now);
+            if !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("skip"))); *OFF } {self.absence.skip_backlog(now);}
             carried.split_off(wanted)
         } else if factor > 1.0 && wanted > carried.len() {
             self.sort_by_rank(&mut aside);
