@@ -24,6 +24,8 @@ const MEMORY: TimeDelta = TimeDelta::from_millis(100);
 /// The share of a core that it usually gets is that of so much time in which it wanted to run. A hypervisor's slow
 /// spells last for up to about half of that.
 const CORE_MEMORY: TimeDelta = TimeDelta::from_secs(1);
+/// If it is behind for longer, the share that it gets now is the usual one.
+const LONGEST_SPELL: TimeDelta = TimeDelta::from_millis(600);
 /// Over a few windows, the thread's share falls short of the usual one by chance, by about this part of what others take.
 const UNEVEN: f64 = 0.25;
 /// It often waits for its core if others usually take this share.
@@ -94,6 +96,8 @@ pub struct Line {
     /// Its processor time when the last window ended.
     run_time: TimeDelta,
     core: Core,
+    /// For how long it has not caught up. One stall counts for no more than [`MEMORY`].
+    behind_for: TimeDelta,
     queue: Option<Queue>,
     /// The short and the long measurement of its room.
     rooms: [Room; 2],
@@ -296,7 +300,7 @@ impl Line {
         let busy = share(window.busy, length);
         let overflows = inputs.overflowed > 0 && busy >= OVERFLOW_FROM;
         // A queue that it has shed leaves the next turn a short wait, but it has not caught up.
-        let loses = overflows || (window.shed > 0.0 && busy >= OVERFLOW_FROM);
+        let loses = overflows || ((window.shed > 0.0 || (inputs.late > 0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("loses"))); *OFF })) && busy >= OVERFLOW_FROM);
         let has_junk = inputs.junk as f64 > FLOOD_SHARE * inputs.honest as f64;
         self.load = Load {
             busy: last.busy + share(length, MEMORY).min(1.0) * (busy - last.busy),
@@ -328,6 +332,10 @@ impl Line {
         self.window.earlier_stall = self.stall;
         let wanted = if self.load.is_behind { length } else { window.busy };
         self.core.add(wanted, window.ran);
+        self.behind_for = (self.behind_for + length.min(MEMORY)) * u64::from(self.load.is_behind);
+        if self.behind_for > LONGEST_SPELL && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("spell"))); *OFF } {
+            self.core.evidence = self.core.evidence.min(MEMORY);
+        }
         if factor < 1.0 {
             self.note_step(now);
             // This spell has not passed, so the next steps go by the share that it gets from now on.

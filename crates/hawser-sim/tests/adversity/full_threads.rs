@@ -33,15 +33,15 @@ fn a_paused_stream_whose_messages_get_shorter_is_whole_within_500_ms() {
     for end in End::BOTH {
         let mut setup = Setup::one_clean_path(1).streams(4, 2_000);
         setup.scenario.paths[FIBRE].rate_mbit = 1_000.0;
-        let mut rig = port(setup, (end, 8.0), 4);
-        rig.traffic[3] = steady(500, 1_000);
+        let mut rig = port(setup, (end, 14.0), 4);
+        rig.traffic[3] = steady(1_000, 1_000);
         let mut rig = rig.open();
         assert_eq!(lost_in(&mut rig, SECOND), [0; 4], "at the {end}");
-        rig.traffic[3] = steady(500, 60_000);
+        rig.traffic[3] = steady(1_000, 60_000);
         rig.run(2 * SECOND);
         let lost = lost_in(&mut rig, SECOND);
-        assert!(lost[3] > 400, "at the {end} it is not paused: {lost:?}");
-        rig.traffic[3] = steady(500, 1_000);
+        assert!(lost[3] > 800, "at the {end} it is not paused: {lost:?}");
+        rig.traffic[3] = steady(1_000, 1_000);
         // A loss is reported up to 100 ms later.
         rig.run(600 * MS);
         assert_eq!(lost_in(&mut rig, SECOND), [0; 4], "at the {end}");
@@ -67,9 +67,9 @@ fn expect_it_beside_paused_video(rig: &mut Rig, slow: usize) {
 #[test]
 fn a_slow_stream_is_not_paused_for_all_that_it_has_sent_in_a_cut() {
     let (mut rig, slow) = with_a_slow_stream(End::Receiver);
-    rig.change_end(CONSOLE, Change::Pause);
+    rig.set_cut(CONSOLE, FIBRE, [true; 2]);
     rig.run(3 * SECOND);
-    rig.change_end(CONSOLE, Change::Resume);
+    rig.set_cut(CONSOLE, FIBRE, [false; 2]);
     rig.run(600 * MS);
     expect_it_beside_paused_video(&mut rig, slow);
 }
@@ -133,7 +133,7 @@ fn send_slowly(rig: &mut Rig, cranes: Range<usize>, span: Nanos) -> Vec<usize> {
 
 #[test]
 fn at_three_times_its_capacity_in_slow_streams_a_thread_keeps_most_of_that_whole() {
-    let times: f64 = std::env::var("OV_TIMES").map_or(12.0, |it| it.parse().unwrap());
+    let times: f64 = std::env::var("OV_TIMES").map_or(22.0, |it| it.parse().unwrap());
     for end in End::BOTH {
         let mut rig = slow_streams(end, times);
         (1..=4).for_each(|it| _ = send_slowly(&mut rig, 0..CAPACITY * it / 4, 500 * MS));
@@ -161,23 +161,24 @@ fn at_three_times_its_capacity_in_slow_streams_a_thread_keeps_most_of_that_whole
 
 #[test]
 fn cranes_that_return_together_cost_those_that_run_no_message() {
-    const CRANES: usize = 200;
+    let (cranes, paths): (usize, bool) = (std::env::var("OV_N").map_or(200, |it| it.parse().unwrap()), std::env::var("OV_P").is_ok());
     const RUNNING: usize = 4;
     let micros: f64 = std::env::var("OV_US").map_or(60.0, |it| it.parse().unwrap());
-    let mut setup = Setup::one_clean_path(1).streams(CRANES, 0);
-    let keys = ThreadKeys { connections: CRANES, packet_us: micros, ..ThreadKeys::default() };
+    let mut setup = if paths { Setup::kestrel(1).losing(0.0) } else { Setup::one_clean_path(1) }.streams(cranes, 0);
+    let keys = ThreadKeys { connections: cranes, packet_us: micros, ..ThreadKeys::default() };
     setup.scenario.sender_thread = Some(keys);
     let mut rig = setup.also(Direction::Back, Priority::Normal).build();
     rig.ends.iter_mut().for_each(|it| it.config.keep_alive = TimeDelta::from_millis(500));
     (0..RUNNING).for_each(|it| rig.traffic[it] = steady(100, 64));
-    (0..RUNNING).for_each(|it| rig.traffic[CRANES + it] = steady(100, 64));
+    (0..RUNNING).for_each(|it| rig.traffic[cranes + it] = steady(100, 64));
     let mut rig = rig.open();
-    rig.run(3 * SECOND);
-    let others = (RUNNING..CRANES).map(|it| 2 * it + CRANE);
+    rig.run(5 * SECOND);
+    assert_eq!(lost_in(&mut rig, SECOND).into_iter().sum::<u64>(), 0, "before");
+    let others = (RUNNING..cranes).map(|it| 2 * it + CRANE);
     others.clone().for_each(|end| rig.change_end(end, Change::Kill));
     rig.run(3 * SECOND);
     others.clone().for_each(|end| rig.start(end));
     assert_eq!(lost_in(&mut rig, 6 * SECOND).into_iter().sum::<u64>(), 0);
     let is_back = |&end: &usize| rig.epochs_of(end / 2, end).len() > 1;
-    assert_eq!(others.filter(is_back).count(), CRANES - RUNNING);
+    assert_eq!(others.filter(is_back).count(), cranes - RUNNING);
 }

@@ -17,6 +17,10 @@ const NOTHING_TO_PAUSE: f64 = 0.75;
 const LEAST_SHARE: f64 = 1.0 / 3.0;
 /// One step keeps at least the first share of the connections, and at most the second.
 const STEPS: [f64; 2] = [0.25, 2.0];
+/// A connection that wakes costs more at first. So room beyond this factor counts half.
+const SURE_STEP: f64 = 1.1;
+/// About the longest round trip.
+const HEARD_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 
 impl Endpoint {
     /// Changes the connections that it carries, if the thread's load is to change by `factor`. Returns how many are aside.
@@ -40,12 +44,15 @@ impl Endpoint {
                 _ => {}
             }
         }
-        let step = (1.0 + (factor - 1.0) / share.max(LEAST_SHARE)).clamp(STEPS[0], STEPS[1]);
+        let step = 1.0 + (factor - 1.0) / share.max(LEAST_SHARE);
+        let step = step.min(step.midpoint(SURE_STEP)).clamp(STEPS[0], STEPS[1]);
         let wanted = ((carried.len() as f64 * step) as usize).max(FEWEST);
+        // The peers hear of it after the next turn, which may be as long as this one.
+        let heard_at = if gives_up { now + (now - self.turn_began) + HEARD_WITHIN } else { now };
         let moved = if gives_up && wanted < carried.len() {
             self.sort_by_rank(&mut carried);
             aside.extend(&carried[wanted..]);
-            if !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("skip"))); *OFF } {self.absence.skip_backlog(now);}
+            if !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("skip"))); *OFF } {self.absence.skip_backlog(heard_at);}
             carried.split_off(wanted)
         } else if factor > 1.0 && wanted > carried.len() {
             self.sort_by_rank(&mut aside);
@@ -54,7 +61,8 @@ impl Endpoint {
             Vec::new()
         };
         if !moved.is_empty() {
-            self.line.note_step(now);
+            self.line.note_step(heard_at);
+            if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("print"))); *OFF } { eprintln!("{} f={factor:.2} share={share:.2} carried={} wanted={wanted} aside={} busy={:.2} wait={}", now.as_nanos()/1000000%100000, carried.len(), aside.len(), self.line.load.busy, self.line.load.wait.as_micros()/1000); }
             tracing::debug!(factor, share, wanted, aside = aside.len(), load = ?self.line.load, "put connections aside");
         }
         moved.into_iter().for_each(|it| self.connection_mut(it).put_aside(now, gives_up));

@@ -156,9 +156,9 @@ impl Absence {
             (std::mem::take(&mut self.has_overflowed) && is_at_fault).then_some(now);
     }
 
-    /// Gives up the control packets that wait, and those that the peers send before they hear why. It counts as an overflow.
-    pub fn skip_backlog(&mut self, now: Time) {
-        self.skips_until = now + STALE_REQUEST;
+    /// Gives up the control packets that arrive `until` then, if they have to wait. It counts as an overflow.
+    pub fn skip_backlog(&mut self, until: Time) {
+        self.skips_until = until;
     }
 
     /// Call it for each authentic datagram of the batch.
