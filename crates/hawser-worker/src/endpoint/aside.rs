@@ -4,8 +4,9 @@
 
 use std::cmp::Reverse;
 
+use hawser_plane::line::Load;
 use hawser_proto::StreamRank;
-use hawser_wire::TimeDelta;
+use hawser_wire::{Time, TimeDelta};
 
 use super::{ConnectionHandle, Endpoint};
 
@@ -22,10 +23,20 @@ const SURE_STEP: f64 = 1.1;
 /// About the longest round trip.
 const HEARD_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Aside {
+    /// How many connections are.
+    pub count: usize,
+    /// When the peers will have heard of the last step, and the standing wait at that step.
+    heard_at: Time,
+    wait: TimeDelta,
+}
+
 impl Endpoint {
     /// Changes the connections that it carries, if the thread's load is to change by `factor`. Returns how many are aside.
     pub(super) fn place_connections(&mut self, factor: f64) -> usize {
-        let (now, was_any_aside) = (self.clock, self.aside > 0);
+        let (now, was_any_aside) = (self.clock, self.aside.count > 0);
+        let factor = if self.has_run_away() { STEPS[0] } else { factor };
         let share = self.costs.share_of_slow_connections();
         let gives_up = factor < 1.0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("aside"))); *OFF }
             && self.costs.share_of_running() <= 1.0 - NOTHING_TO_PAUSE
@@ -62,6 +73,7 @@ impl Endpoint {
         };
         if !moved.is_empty() {
             self.line.note_step(heard_at);
+            (self.aside.heard_at, self.aside.wait) = (heard_at, self.line.load.wait);
             if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("print"))); *OFF } { eprintln!("{} f={factor:.2} share={share:.2} carried={} wanted={wanted} aside={} busy={:.2} wait={}", now.as_nanos()/1000000%100000, carried.len(), aside.len(), self.line.load.busy, self.line.load.wait.as_micros()/1000); }
             tracing::debug!(factor, share, wanted, aside = aside.len(), load = ?self.line.load, "put connections aside");
         }
@@ -70,10 +82,19 @@ impl Endpoint {
         aside.len()
     }
 
-    /// A queue that the messages can afford costs less than to give some connections up.
+    /// A queue that the messages can afford costs less than to give connections up. So does one that a pause is about to end.
     fn is_losing_messages(&self) -> bool {
-        let load = self.line.load;
-        load.overflows || self.line.slack.is_some_and(|slack| load.peak > slack / 2)
+        let Load { wait, peak, overflows, .. } = self.line.load;
+        let may_yet_end = self.resting > 0 && self.aside.count == 0;
+        let is_long = |slack| if may_yet_end { wait > slack * 4 } else { peak > slack / 2 };
+        overflows || self.line.slack.is_some_and(is_long)
+    }
+
+    /// The line judges a step only when it has read what came before. Meanwhile peers that get no answer send ever more.
+    fn has_run_away(&self) -> bool {
+        let Aside { count, heard_at, wait } = self.aside;
+        let longest = wait.max(self.line.usable_slack()).max(self.line.stall() * 2) * 2;
+        count > 0 && self.clock > heard_at && self.line.load.wait > longest
     }
 
     fn sort_by_rank(&mut self, handles: &mut [ConnectionHandle]) {

@@ -117,10 +117,10 @@ impl Endpoint {
         {
             self.measure_streams();
             // Connections are the last to go, and so the first to come back.
-            let for_streams = if self.aside > 0 { factor.min(1.0) } else { factor };
+            let for_streams = if self.aside.count > 0 { factor.min(1.0) } else { factor };
             self.place_streams(self.step(for_streams));
-            self.aside = self.place_connections(factor);
-            self.line.is_drawn |= self.aside > 0;
+            self.aside.count = self.place_connections(factor);
+            self.line.is_drawn |= self.aside.count > 0;
         }
         // It has nothing to pause, or so little of its core that it catches up only just before it loses that again.
         let is_starved = load.busy >= STARVED_BUSY && load.peak > STARVED_WAIT && !load.is_flooded;
@@ -169,6 +169,7 @@ impl Endpoint {
                 runs |= load.place != Place::Paused;
                 self.order.entries.push(Entry { handle, rank, lags, is_on_trial, load });
             });
+            runs &= !connection.has_put_aside();
             let used = std::mem::take(used).as_secs_f64();
             self.costs.used[usize::from(runs)] += used;
             if !runs && connection.has_messages(self.clock) && !connection.has_put_aside() {
