@@ -300,7 +300,7 @@ impl Line {
         let busy = share(window.busy, length);
         let overflows = inputs.overflowed > 0 && busy >= OVERFLOW_FROM;
         // A queue that it has shed leaves the next turn a short wait, but it has not caught up.
-        let loses = overflows || ((window.shed > 0.0 || (inputs.late > 0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("loses"))); *OFF })) && busy >= OVERFLOW_FROM);
+        let loses = overflows || (window.shed > 0.0 && busy >= OVERFLOW_FROM);
         let has_junk = inputs.junk as f64 > FLOOD_SHARE * inputs.honest as f64;
         self.load = Load {
             busy: last.busy + share(length, MEMORY).min(1.0) * (busy - last.busy),

@@ -161,24 +161,23 @@ fn at_three_times_its_capacity_in_slow_streams_a_thread_keeps_most_of_that_whole
 
 #[test]
 fn cranes_that_return_together_cost_those_that_run_no_message() {
-    let (cranes, paths): (usize, bool) = (std::env::var("OV_N").map_or(200, |it| it.parse().unwrap()), std::env::var("OV_P").is_ok());
+    const CRANES: usize = 500;
     const RUNNING: usize = 4;
-    let micros: f64 = std::env::var("OV_US").map_or(60.0, |it| it.parse().unwrap());
-    let mut setup = if paths { Setup::kestrel(1).losing(0.0) } else { Setup::one_clean_path(1) }.streams(cranes, 0);
-    let keys = ThreadKeys { connections: cranes, packet_us: micros, ..ThreadKeys::default() };
+    let mut setup = Setup::one_clean_path(1).streams(CRANES, 0);
+    let keys = ThreadKeys { connections: CRANES, packet_us: 100.0, ..ThreadKeys::default() };
     setup.scenario.sender_thread = Some(keys);
     let mut rig = setup.also(Direction::Back, Priority::Normal).build();
     rig.ends.iter_mut().for_each(|it| it.config.keep_alive = TimeDelta::from_millis(500));
     (0..RUNNING).for_each(|it| rig.traffic[it] = steady(100, 64));
-    (0..RUNNING).for_each(|it| rig.traffic[cranes + it] = steady(100, 64));
+    (0..RUNNING).for_each(|it| rig.traffic[CRANES + it] = steady(100, 64));
     let mut rig = rig.open();
     rig.run(5 * SECOND);
     assert_eq!(lost_in(&mut rig, SECOND).into_iter().sum::<u64>(), 0, "before");
-    let others = (RUNNING..cranes).map(|it| 2 * it + CRANE);
+    let others = (RUNNING..CRANES).map(|it| 2 * it + CRANE);
     others.clone().for_each(|end| rig.change_end(end, Change::Kill));
     rig.run(3 * SECOND);
     others.clone().for_each(|end| rig.start(end));
     assert_eq!(lost_in(&mut rig, 6 * SECOND).into_iter().sum::<u64>(), 0);
     let is_back = |&end: &usize| rig.epochs_of(end / 2, end).len() > 1;
-    assert_eq!(others.filter(is_back).count(), cranes - RUNNING);
+    assert_eq!(others.filter(is_back).count(), CRANES - RUNNING);
 }

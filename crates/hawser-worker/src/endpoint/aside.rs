@@ -20,16 +20,17 @@ const LEAST_SHARE: f64 = 1.0 / 3.0;
 const STEPS: [f64; 2] = [0.25, 2.0];
 /// A connection that wakes costs more at first. So room beyond this factor counts half.
 const SURE_STEP: f64 = 1.1;
+/// A thread that is far behind misses live peers too. So only one that has been missing for longer holds no place.
+const DEAD_AFTER: TimeDelta = TimeDelta::from_secs(2);
 /// About the longest round trip.
 const HEARD_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Aside {
     /// How many connections are.
     pub count: usize,
-    /// When the peers will have heard of the last step, and the standing wait at that step.
-    heard_at: Time,
-    wait: TimeDelta,
+    /// When the peers will have heard of the last step, if that has kept over half of them.
+    mild_step_at: Option<Time>,
 }
 
 impl Endpoint {
@@ -49,7 +50,7 @@ impl Endpoint {
         for handle in Vec::from_iter(self.slots.iter().map(|(slot, _)| ConnectionHandle(slot))) {
             let connection = &self.slots[handle.0].connection;
             match (connection.has_messages(now), connection.has_put_aside()) {
-                (true, false) if connection.has_peer(self.turn_began) => carried.push(handle),
+                (true, false) if connection.has_peer(now - DEAD_AFTER) => carried.push(handle),
                 (true, true) => aside.push(handle),
                 (false, true) => self.connection_mut(handle).put_aside(now, false),
                 _ => {}
@@ -73,7 +74,7 @@ impl Endpoint {
         };
         if !moved.is_empty() {
             self.line.note_step(heard_at);
-            (self.aside.heard_at, self.aside.wait) = (heard_at, self.line.load.wait);
+            self.aside.mild_step_at = (step > 0.5).then_some(heard_at);
             if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("print"))); *OFF } { eprintln!("{} f={factor:.2} share={share:.2} carried={} wanted={wanted} aside={} busy={:.2} wait={}", now.as_nanos()/1000000%100000, carried.len(), aside.len(), self.line.load.busy, self.line.load.wait.as_micros()/1000); }
             tracing::debug!(factor, share, wanted, aside = aside.len(), load = ?self.line.load, "put connections aside");
         }
@@ -92,9 +93,10 @@ impl Endpoint {
 
     /// The line judges a step only when it has read what came before. Meanwhile peers that get no answer send ever more.
     fn has_run_away(&self) -> bool {
-        let Aside { count, heard_at, wait } = self.aside;
-        let longest = wait.max(self.line.usable_slack()).max(self.line.stall() * 2) * 2;
-        count > 0 && self.clock > heard_at && self.line.load.wait > longest
+        let longest = self.line.usable_slack().max(self.line.stall() * 2) * 2;
+        self.aside.count > 0
+            && self.aside.mild_step_at.is_some_and(|at| self.clock > at)
+            && self.line.load.wait > longest
     }
 
     fn sort_by_rank(&mut self, handles: &mut [ConnectionHandle]) {
