@@ -22,6 +22,8 @@ const STEPS: [f64; 2] = [0.25, 2.0];
 const SURE_STEP: f64 = 1.1;
 /// A thread that is far behind misses live peers too. So only one that has been missing for longer holds no place.
 const DEAD_AFTER: TimeDelta = TimeDelta::from_secs(2);
+/// A pause can still end a queue that is so much longer than the messages can afford.
+const PAUSE_DRAINS: TimeDelta = TimeDelta::from_millis(250);
 /// About the longest round trip.
 const HEARD_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 
@@ -29,8 +31,9 @@ const HEARD_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 pub(super) struct Aside {
     /// How many connections are.
     pub count: usize,
-    /// When the peers will have heard of the last step, if that has kept over half of them.
-    mild_step_at: Option<Time>,
+    /// When the peers will have heard of the last step, and the standing wait at that step.
+    heard_at: Time,
+    wait: TimeDelta,
 }
 
 impl Endpoint {
@@ -41,7 +44,7 @@ impl Endpoint {
         let share = self.costs.share_of_slow_connections();
         let gives_up = factor < 1.0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("aside"))); *OFF }
             && self.costs.share_of_running() <= 1.0 - NOTHING_TO_PAUSE
-            && share >= LEAST_SHARE
+            && (was_any_aside || share >= LEAST_SHARE)
             && self.is_losing_messages();
         if !gives_up && !was_any_aside {
             return 0;
@@ -74,7 +77,7 @@ impl Endpoint {
         };
         if !moved.is_empty() {
             self.line.note_step(heard_at);
-            self.aside.mild_step_at = (step > 0.5).then_some(heard_at);
+            (self.aside.heard_at, self.aside.wait) = (heard_at, self.line.load.wait);
             if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("print"))); *OFF } { eprintln!("{} f={factor:.2} share={share:.2} carried={} wanted={wanted} aside={} busy={:.2} wait={}", now.as_nanos()/1000000%100000, carried.len(), aside.len(), self.line.load.busy, self.line.load.wait.as_micros()/1000); }
             tracing::debug!(factor, share, wanted, aside = aside.len(), load = ?self.line.load, "put connections aside");
         }
@@ -87,16 +90,15 @@ impl Endpoint {
     fn is_losing_messages(&self) -> bool {
         let Load { wait, peak, overflows, .. } = self.line.load;
         let may_yet_end = self.resting > 0 && self.aside.count == 0;
-        let is_long = |slack| if may_yet_end { wait > slack * 4 } else { peak > slack / 2 };
+        let is_long = |slack| if may_yet_end { wait > slack + PAUSE_DRAINS } else { peak > slack / 2 };
         overflows || self.line.slack.is_some_and(is_long)
     }
 
     /// The line judges a step only when it has read what came before. Meanwhile peers that get no answer send ever more.
     fn has_run_away(&self) -> bool {
-        let longest = self.line.usable_slack().max(self.line.stall() * 2) * 2;
-        self.aside.count > 0
-            && self.aside.mild_step_at.is_some_and(|at| self.clock > at)
-            && self.line.load.wait > longest
+        let Aside { count, heard_at, wait } = self.aside;
+        let longest = wait.max(self.line.usable_slack()).max(self.line.stall() * 2) * 2;
+        count > 0 && self.clock > heard_at && self.line.load.wait > longest
     }
 
     fn sort_by_rank(&mut self, handles: &mut [ConnectionHandle]) {

@@ -6,8 +6,8 @@
 //! 2. Those whose messages are past their deadline, as after a stall.
 //! 3. Those that have waited for longer than their stream's place in front of the [line](hawser_plane::line) allows.
 //!
-//! Control packets are read, since they reveal the losses and carry the pauses. Only the backlog of a thread that has just
-//! put connections [aside](super::aside) is passed over, since it is mostly those, and newer ones say the same. A packet that is shed, or that a
+//! Control packets are read, since they reveal the losses and carry the pauses. Only a thread that has put
+//! connections [aside](super::aside) passes over old ones, since its queue is mostly those, and newer ones say the same. A packet that is shed, or that a
 //! socket drops because the thread was away, was not lost on its path. So the reports count it as arrived, and its
 //! sender adds no repairs for it.
 
@@ -119,12 +119,19 @@ impl Endpoint {
 
     /// Drops a request that a stall has held up, and returns whether it has. Its caller has repeated it since. To answer
     /// each would make the next ones wait as long, so that many idle peers would keep the thread behind.
-    /// The same goes for the control packets of a [skipped backlog](Absence::skip_backlog).
-    pub(super) fn drops_stale(&mut self, driver: &mut impl Driver, input: Input) -> bool {
+    /// The same goes for the control packets of a [skipped backlog](Absence::skip_backlog), and for those of a connection
+    /// that is aside, once they are in the way of others.
+    pub(super) fn drops_stale(&mut self, driver: &mut impl Driver, handle: ConnectionHandle, input: Input) -> bool {
         let arrived = input.envelope().arrived;
-        let is_skipped = matches!(input, Input::Record(_, head) if head.kind == Kind::Control)
-            && arrived < self.absence.skips_until
-            && self.clock - arrived > self.line.usable_slack();
+        let is_skipped = self.aside.count > 0
+            && matches!(input, Input::Record(_, head) if head.kind == Kind::Control)
+            && match self.connection(handle).has_put_aside() {
+                true => self.clock - arrived > self.line.usable_slack() / 2,
+                false => {
+                    arrived < self.absence.skips_until
+                        && self.clock - arrived > self.line.usable_slack()
+                }
+            };
         if is_skipped {
             self.absence.overflowed_at[input.path()] = Some(self.clock);
         }
