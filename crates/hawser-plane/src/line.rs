@@ -333,7 +333,7 @@ impl Line {
         let wanted = if self.load.is_behind { length } else { window.busy };
         self.core.add(wanted, window.ran);
         self.behind_for = (self.behind_for + length.min(MEMORY)) * u64::from(self.load.is_behind);
-        if self.behind_for > LONGEST_SPELL && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("spell"))); *OFF } {
+        if self.behind_for > LONGEST_SPELL {
             self.core.evidence = self.core.evidence.min(MEMORY);
         }
         if factor < 1.0 {

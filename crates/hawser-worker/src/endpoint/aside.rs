@@ -42,7 +42,7 @@ impl Endpoint {
         let (now, was_any_aside) = (self.clock, self.aside.count > 0);
         let factor = if self.has_run_away() { STEPS[0] } else { factor };
         let share = self.costs.share_of_slow_connections();
-        let gives_up = factor < 1.0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("aside"))); *OFF }
+        let gives_up = factor < 1.0
             && self.costs.share_of_running() <= 1.0 - NOTHING_TO_PAUSE
             && (was_any_aside || share >= LEAST_SHARE)
             && self.is_losing_messages();
@@ -67,7 +67,7 @@ impl Endpoint {
         let moved = if gives_up && wanted < carried.len() {
             self.sort_by_rank(&mut carried);
             aside.extend(&carried[wanted..]);
-            if !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("skip"))); *OFF } {self.absence.skip_backlog(heard_at);}
+            self.absence.skip_backlog(heard_at);
             carried.split_off(wanted)
         } else if factor > 1.0 && wanted > carried.len() {
             self.sort_by_rank(&mut aside);
@@ -78,7 +78,6 @@ impl Endpoint {
         if !moved.is_empty() {
             self.line.note_step(heard_at);
             (self.aside.heard_at, self.aside.wait) = (heard_at, self.line.load.wait);
-            if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("print"))); *OFF } { eprintln!("{} f={factor:.2} share={share:.2} carried={} wanted={wanted} aside={} busy={:.2} wait={}", now.as_nanos()/1000000%100000, carried.len(), aside.len(), self.line.load.busy, self.line.load.wait.as_micros()/1000); }
             tracing::debug!(factor, share, wanted, aside = aside.len(), load = ?self.line.load, "put connections aside");
         }
         moved.into_iter().for_each(|it| self.connection_mut(it).put_aside(now, gives_up));

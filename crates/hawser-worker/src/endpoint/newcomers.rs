@@ -46,7 +46,7 @@ impl Endpoint {
         let is_new = |it: &Self| {
             it.rush.is_on(it.clock) && it.connection(handle).is_newcomer(it.turn_began)
         };
-        if input.is_data() || { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("newcomers"))); *OFF } || !(self.newcomers.has(handle) || is_new(self)) {
+        if input.is_data() || !(self.newcomers.has(handle) || is_new(self)) {
             return false;
         }
         let Newcomers { inputs, order } = &mut self.newcomers;

@@ -6,7 +6,7 @@
 //! 2. Those whose messages are past their deadline, as after a stall.
 //! 3. Those that have waited for longer than their stream's place in front of the [line](hawser_plane::line) allows.
 //!
-//! Control packets are read, since they reveal the losses and carry the pauses. Only a thread that has put
+//! Control packets are read, since they reveal the losses and carry the pauses. Only a thread that has just put
 //! connections [aside](super::aside) passes over old ones, since its queue is mostly those, and newer ones say the same. A packet that is shed, or that a
 //! socket drops because the thread was away, was not lost on its path. So the reports count it as arrived, and its
 //! sender adds no repairs for it.
@@ -85,7 +85,7 @@ impl Endpoint {
         }
         self.line.inputs.honest += 1;
         self.drops.overflowed += u64::from(worth.is_needed);
-        self.line.inputs.late += u64::from(!{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("late"))); *OFF } && worth.is_needed && waited > worth.may_wait);
+        self.line.inputs.late += u64::from(worth.is_needed && waited > worth.may_wait);
         // One burst can overflow the socket of a thread that has room, so that alone is no reason for the alarm.
         if worth.is_needed && is_late {
             self.note_loss(handle);
@@ -119,19 +119,12 @@ impl Endpoint {
 
     /// Drops a request that a stall has held up, and returns whether it has. Its caller has repeated it since. To answer
     /// each would make the next ones wait as long, so that many idle peers would keep the thread behind.
-    /// The same goes for the control packets of a [skipped backlog](Absence::skip_backlog), and for those of a connection
-    /// that is aside, once they are in the way of others.
-    pub(super) fn drops_stale(&mut self, driver: &mut impl Driver, handle: ConnectionHandle, input: Input) -> bool {
+    /// The same goes for the control packets of a [skipped backlog](Absence::skip_backlog).
+    pub(super) fn drops_stale(&mut self, driver: &mut impl Driver, input: Input) -> bool {
         let arrived = input.envelope().arrived;
-        let is_skipped = self.aside.count > 0
+        let is_skipped = arrived < self.absence.skips_until
             && matches!(input, Input::Record(_, head) if head.kind == Kind::Control)
-            && match self.connection(handle).has_put_aside() {
-                true => self.clock - arrived > self.line.usable_slack() / 2,
-                false => {
-                    arrived < self.absence.skips_until
-                        && self.clock - arrived > self.line.usable_slack()
-                }
-            };
+            && self.clock - arrived > self.line.usable_slack();
         if is_skipped {
             self.absence.overflowed_at[input.path()] = Some(self.clock);
         }

@@ -23,7 +23,6 @@ impl Lengths {
     #[inline]
     pub fn note(&mut self, now: Time, packets: u64) {
         self.last = packets;
-if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("yc1"))); *OFF } {return;}
         let Some(longest) = self.longest.or((packets > 1).then_some(packets)) else { return };
         self.since_then = self.since_then.max(packets);
         let is_long = packets * 2 > longest;

@@ -82,7 +82,7 @@ struct Rates {
 impl Pace {
     /// Counts packets that were sent since the last ones. After a cut, a receiver learns of many at once.
     pub fn count_received(&mut self, now: Time, packets: u64) {
-        let since = if packets > 0 && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("spread"))); *OFF } { self.counted_at.replace(now) } else { None };
+        let since = if packets > 0 { self.counted_at.replace(now) } else { None };
         self.packets = self.packets.wrapping_add(packets);
         self.fill([since.unwrap_or(now), now], packets as f64);
     }
@@ -134,7 +134,7 @@ impl Pace {
     /// A slow stream runs wherever it stands. Returns whether this has paused or resumed it.
     pub fn set_place(&mut self, now: Time, place: Place) -> bool {
         let most = if self.is_paused { SLOW_AGAIN } else { BURST };
-        let is_paused = place == Place::Paused && (self.empty_at - now > most || (self.is_paused && { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OV_OFF").is_ok_and(|it| it.contains("yc2"))); *OFF }));
+        let is_paused = place == Place::Paused && self.empty_at - now > most;
         self.place = place;
         std::mem::replace(&mut self.is_paused, is_paused) != is_paused
     }
