@@ -433,7 +433,7 @@ mod tests {
     use super::*;
 
     const HONEST: Inputs =
-        Inputs { honest: 100, junk: 0, flooded_for: TimeDelta::ZERO, overflowed: 0 };
+        Inputs { honest: 100, late: 0, junk: 0, flooded_for: TimeDelta::ZERO, overflowed: 0 };
 
     fn ms(millis: u64) -> TimeDelta {
         TimeDelta::from_millis(millis)
@@ -521,6 +521,23 @@ mod tests {
         };
         assert_eq!(first(500), None);
         assert!(matches!(first(2_000), Some((2_500..3_500, ..1.0))), "{:?}", first(2_000));
+    }
+
+    /// It runs once in 40 ms, and its wait stays at the deadline only because it sheds what is later.
+    #[test]
+    fn input_that_is_shed_as_late_is_not_done_although_a_stall_excuses_its_wait() {
+        let moves = |late| {
+            let mut line = with_slack(50);
+            (1..25).any(|turn| {
+                let until = Time::default() + ms(40 * turn);
+                line.inputs = Inputs { late, ..HONEST };
+                line.note_clock(until);
+                line.note_wait(ms(60));
+                let worked = Worked { until, busy: ms(40), may_rest: false };
+                line.end_turn(worked, || ms(4 * turn)).is_some_and(|factor| factor < 0.8)
+            })
+        };
+        assert_eq!([0, 70].map(moves), [false, true]);
     }
 
     #[test]

@@ -40,7 +40,8 @@ impl Connection {
     /// The rank of the whole connection: that which its streams have been given, if any has. It is unwanted if all those are.
     pub fn rank_as_a_whole(&mut self) -> StreamRank {
         let own = self.rank();
-        let given = self.senders.paces().chain(self.receivers.paces()).filter_map(|it| it.pace.rank);
+        let given =
+            self.senders.paces().chain(self.receivers.paces()).filter_map(|it| it.pace.rank);
         given.min_by_key(|it| (it.is_unwanted, it.copy)).unwrap_or(own)
     }
 

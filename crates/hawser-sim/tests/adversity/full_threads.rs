@@ -121,7 +121,8 @@ fn slow_streams(end: End) -> Rig {
 
 /// Returns the cranes that get all their messages through in that time, both ways.
 fn send_slowly(rig: &mut Rig, cranes: Range<usize>, span: Nanos) -> Vec<usize> {
-    let delivered = |rig: &Rig| Vec::from_iter(rig.checkers().map(|it| it.verdict().delays.clone()));
+    let delivered =
+        |rig: &Rig| Vec::from_iter(rig.checkers().map(|it| it.verdict().delays.clone()));
     let (lost, delays) = (rig.losses(), delivered(rig));
     for crane in cranes.clone().cycle().take(cranes.len() * (span / (50 * MS)) as usize) {
         [crane, CRANES + crane].into_iter().for_each(|stream| _ = rig.send(stream, 64));
@@ -150,7 +151,8 @@ fn at_three_times_its_capacity_in_slow_streams_a_thread_keeps_most_of_that_whole
         let last = 2 * (CRANES - 1);
         assert!(rig.alarms(last + end as usize).contains(&Alarm::Overloaded), "at the {end}");
         for host in [last + CONSOLE, last + CRANE] {
-            let is_link = |it: &_| matches!(it, ConnectionEvent::LinkDown | ConnectionEvent::LinkUp);
+            let is_link =
+                |it: &_| matches!(it, ConnectionEvent::LinkDown | ConnectionEvent::LinkUp);
             assert_eq!(rig.events(host).filter(is_link).last(), Some(ConnectionEvent::LinkDown));
         }
         // These are the last in the order, so all of them were aside.

@@ -89,7 +89,8 @@ impl Endpoint {
     fn is_losing_messages(&self) -> bool {
         let Load { wait, peak, overflows, .. } = self.line.load;
         let may_yet_end = self.resting > 0 && self.aside.count == 0;
-        let is_long = |slack| if may_yet_end { wait > slack + PAUSE_DRAINS } else { peak > slack / 2 };
+        let is_long =
+            |slack| if may_yet_end { wait > slack + PAUSE_DRAINS } else { peak > slack / 2 };
         overflows || self.line.slack.is_some_and(is_long)
     }
 

@@ -42,10 +42,14 @@ impl Newcomers {
 
 impl Endpoint {
     /// Holds an input back if it is a newcomer's, and returns whether it has.
-    pub(super) fn holds_back(&mut self, handle: ConnectionHandle, input: Input, bytes: &[u8]) -> bool {
-        let is_new = |it: &Self| {
-            it.rush.is_on(it.clock) && it.connection(handle).is_newcomer(it.turn_began)
-        };
+    pub(super) fn holds_back(
+        &mut self,
+        handle: ConnectionHandle,
+        input: Input,
+        bytes: &[u8],
+    ) -> bool {
+        let is_new =
+            |it: &Self| it.rush.is_on(it.clock) && it.connection(handle).is_newcomer(it.turn_began);
         if input.is_data() || !(self.newcomers.has(handle) || is_new(self)) {
             return false;
         }

@@ -37,7 +37,8 @@ fn a_crane_that_is_aside_keeps_its_controller_and_its_epochs_unless_it_may_be_ta
             assert!(missed == sent && sent > 2_000, "{missed} of {sent}");
         }
         let last = |port: &Port, end| {
-            let is_link = |it: &_| matches!(it, ConnectionEvent::LinkDown | ConnectionEvent::LinkUp);
+            let is_link =
+                |it: &_| matches!(it, ConnectionEvent::LinkDown | ConnectionEvent::LinkUp);
             port.events(end).filter(is_link).last()
         };
         assert_eq!([A, CRANE].map(|it| last(&port, it)), [Some(ConnectionEvent::LinkDown); 2]);
