@@ -7,7 +7,7 @@
 
 use hawser_wire::{TICK, Time, TimeDelta};
 
-use super::{Connection, Handshake, StreamRank};
+use super::{Connection, StreamRank};
 
 /// While it is aside, it counts as having messages for so long after it last learnt of one. That is two of its ticks.
 const WANTED_FOR: TimeDelta = TimeDelta::from_millis(1_200);
@@ -43,12 +43,6 @@ impl Connection {
         let given =
             self.senders.paces().chain(self.receivers.paces()).filter_map(|it| it.pace.rank);
         given.min_by_key(|it| (it.is_unwanted, it.copy)).unwrap_or(own)
-    }
-
-    /// Whether it has yet to find its peer, or to open its streams. One that an operator's command waits for is not.
-    pub fn is_newcomer(&self, turn_began: Time) -> bool {
-        (!self.has_peer(turn_began) || (self.is_opening() && !self.has_messages(turn_began)))
-            && !matches!(&self.handshake, Handshake::Initiator(it) if it.is_taking())
     }
 
     pub(super) fn is_aside(&self) -> bool {

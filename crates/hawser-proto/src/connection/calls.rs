@@ -4,11 +4,12 @@
 //! instead, in a [rush](hawser_trunk::Rush) or beside a thread that is short of time. Both ends then stay idle. One calls
 //! at the intervals of its [`Search`](super::search::Search) until it has its answer, and the other answers each call once.
 
+use hawser_wire::format::Kind;
 use hawser_wire::format::control::ThreadLoad;
 use hawser_wire::{Role, TICK, Time, TimeDelta};
 
-use super::Connection;
 use super::search::RETRY_INTERVAL;
+use super::{Connection, Handshake};
 
 /// The shortest keep-alive of a full and crowded thread. A peer whose keep-alive is late sends several times as much, so a thread
 /// must not promise more than it can keep. No relay forgets an end in this time, whatever tick it was told.
@@ -25,6 +26,19 @@ impl Connection {
     /// Says that its thread is in a rush.
     pub fn note_rush(&mut self, now: Time) {
         self.search.note_rush(now);
+    }
+
+    /// Whether a record of this kind may wait, in a rush, until the connections that run have been served. That is so for
+    /// a handshake, and for what leads to it or follows it before any message, unless an operator's command waits for them.
+    pub fn may_wait_in_rush(&self, turn_began: Time, kind: Kind) -> bool {
+        let is_new =
+            || (!self.has_peer(turn_began) || self.is_opening()) && !self.has_messages(turn_began);
+        let may_wait = match kind {
+            Kind::Initiation | Kind::Response => true,
+            Kind::Control | Kind::Status => is_new(),
+            _ => false,
+        };
+        may_wait && !matches!(&self.handshake, Handshake::Initiator(it) if it.has_command())
     }
 
     pub(super) fn is_in_rush(&self, now: Time) -> bool {

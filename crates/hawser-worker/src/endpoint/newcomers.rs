@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 
 use hawser_wire::Time;
+use hawser_wire::format::Kind;
+use hawser_wire::format::trunk::RecordHead;
 use rustc_hash::FxHashMap;
 
 use super::route::Input;
@@ -44,13 +46,17 @@ impl Endpoint {
     /// Holds an input back if it is a newcomer's, and returns whether it has.
     pub(super) fn holds_back(
         &mut self,
+        driver: &mut impl Driver,
         handle: ConnectionHandle,
         input: Input,
         bytes: &[u8],
     ) -> bool {
-        let is_new =
-            |it: &Self| it.rush.is_on(it.clock) && it.connection(handle).is_newcomer(it.turn_began);
-        if input.is_data() || !(self.newcomers.has(handle) || is_new(self)) {
+        let Input::Record(_, RecordHead { kind, .. }) = input else { return false };
+        let connection = self.connection(handle);
+        if !(self.rush.is_on(self.clock) && connection.may_wait_in_rush(self.turn_began, kind)) {
+            if kind == Kind::Control {
+                self.admit_early(driver, handle);
+            }
             return false;
         }
         let Newcomers { inputs, order } = &mut self.newcomers;
@@ -64,6 +70,14 @@ impl Endpoint {
             self.drops.overflowed += 1;
         }
         true
+    }
+
+    /// Call it before a packet that has a number on its path, and so must not overtake.
+    pub(super) fn admit_early(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        if self.newcomers.has(handle) {
+            self.admit(driver, handle);
+            self.list(handle);
+        }
     }
 
     /// Gives a connection all that has been held back for it.
