@@ -31,8 +31,11 @@ impl Connection {
     /// Whether a record of this kind may wait, in a rush, until the connections that run have been served. That is so for
     /// a handshake, and for what leads to it or follows it before any message, unless an operator's command waits for them.
     pub fn may_wait_in_rush(&self, turn_began: Time, kind: Kind) -> bool {
-        let is_new =
-            || (!self.has_peer(turn_began) || self.is_opening()) && !self.has_messages(turn_began);
+        // After a stall of this end all peers are missing, and all messages are old. So it goes by when the peer was last heard.
+        let is_new = || {
+            (!self.has_peer(turn_began) || self.is_opening())
+                && self.confirmed_session().is_none_or(|it| it.liveness.is_unused(it.used_at))
+        };
         let may_wait = match kind {
             Kind::Initiation | Kind::Response => true,
             Kind::Control | Kind::Status => is_new(),

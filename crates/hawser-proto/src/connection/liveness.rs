@@ -128,7 +128,8 @@ impl Liveness {
         self.is_excused
     }
 
-    fn is_unused(&self, used_at: Time) -> bool {
+    /// Whether it was unused when the newest control packet came.
+    pub fn is_unused(&self, used_at: Time) -> bool {
         self.is_unused_at(self.newest_arrived_at, used_at)
     }
 
