@@ -16,9 +16,12 @@ use super::{ConnectionHandle, Driver, Endpoint};
 /// The most inputs that wait for one connection. Each is repeated until it is answered, so the oldest is dropped.
 const MOST_INPUTS: usize = 32;
 
+/// Each with its bytes, oldest first.
+type Inputs = VecDeque<(Input, Box<[u8]>)>;
+
 #[derive(Default)]
 pub(super) struct Newcomers {
-    inputs: FxHashMap<ConnectionHandle, VecDeque<(Input, Box<[u8]>)>>,
+    inputs: FxHashMap<ConnectionHandle, Inputs>,
     /// Each of those connections, and since when it has waited.
     order: VecDeque<(ConnectionHandle, Time)>,
 }
@@ -34,7 +37,7 @@ impl Newcomers {
         self.order.front().copied()
     }
 
-    pub fn remove(&mut self, handle: ConnectionHandle) -> VecDeque<(Input, Box<[u8]>)> {
+    pub fn remove(&mut self, handle: ConnectionHandle) -> Inputs {
         let Some(inputs) = self.inputs.remove(&handle) else { return VecDeque::new() };
         let place = self.order.iter().position(|it| it.0 == handle);
         place.and_then(|it| self.order.remove(it));
