@@ -125,7 +125,7 @@ fn send_slowly(rig: &mut Rig, cranes: Range<usize>, span: Nanos) -> Vec<usize> {
         |rig: &Rig| Vec::from_iter(rig.checkers().map(|it| it.verdict().delays.clone()));
     let (lost, delays) = (rig.losses(), delivered(rig));
     for crane in cranes.clone().cycle().take(cranes.len() * (span / (50 * MS)) as usize) {
-        [crane, CRANES + crane].into_iter().for_each(|stream| _ = rig.send(stream, 64));
+        [crane, CRANES + crane].into_iter().for_each(|stream| rig.send(stream, 64));
         rig.run(50 * MS / cranes.len() as u64);
     }
     let (now_lost, now_delays) = (rig.losses(), delivered(rig));
