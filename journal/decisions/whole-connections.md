@@ -3,7 +3,7 @@
 This adds to [the line](measured-room.md), and replaces none of it.
 
 **The problem.** The line gave up only streams, and only fast ones. But a connection with 20 messages a second each way costs about 8 ms a second, nearly all for its ticks. So hundreds of those stopped a thread for good ([XS3](../bugs/open/XS3-slow-streams-stop-a-host.md)),
-and so did a thousand handshakes ([XS7](../bugs/fixed/XS7-returning-cranes-stop-running-ones.md)).
+and so did a thousand handshakes ([XS7](../bugs/open/XS7-returning-cranes-stop-running-ones.md)).
 
 **Method.** Debug builds on six cores of a busy machine, whose speed changed twofold between runs. A real-time program took 45 to 60% of the host's core, so that 150 to 200 cranes on three paths overload it. Each figure is one run.
 
@@ -43,7 +43,7 @@ In virtual time 120 send where 40 fit. None was whole before. Now it is 0, 0, 26
 
 ## Handshakes
 
-XS7's script missed 73% in the first 2 s before. With the queue it missed under 1% there. One such run lost 2 s later on, with its core slowed by 62%, and that was not traced.
+XS7's script missed 73% in the first 2 s before. With the queue it missed under 1% there in three runs, and 4% in a fourth. One of the three lost 2 s later on, with its core slowed by 62%, and that was not traced.
 
 | what is held back in a rush | outcome, in virtual time |
 | --- | --- |
