@@ -128,7 +128,8 @@ impl Liveness {
         self.is_excused
     }
 
-    fn is_unused(&self, used_at: Time) -> bool {
+    /// Whether it was unused when the newest control packet came.
+    pub fn is_unused(&self, used_at: Time) -> bool {
         self.is_unused_at(self.newest_arrived_at, used_at)
     }
 
@@ -253,6 +254,7 @@ mod tests {
             rush: false,
             rests: false,
             overflows: false,
+            aside: false,
             echo,
             wall,
             report,

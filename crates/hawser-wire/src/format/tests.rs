@@ -30,6 +30,7 @@ fn bare_control() -> Control {
         rush: false,
         rests: true,
         overflows: true,
+        aside: true,
         echo,
         wall,
         report,
@@ -88,6 +89,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             origin: Some(17),
         },
         StreamFrame::Finishing { number },
+        StreamFrame::Longest { number, packets: 50 },
         StreamFrame::Question(Box::new(Question {
             number: 300,
             until: Some(Time::default() + TICK),
@@ -210,8 +212,8 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the 26 frames.
-    assert_eq!(readable.len(), 27);
+    // The fixed fields alone, and then one more for each of the 27 frames.
+    assert_eq!(readable.len(), 28);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 
