@@ -25,6 +25,11 @@ impl Obeyed {
         self.others_by = self.others_by.max(earlier);
     }
 
+    /// Whether this is the last release.
+    pub fn has_release(&self, id: ReleaseId) -> bool {
+        self.release.0 == id
+    }
+
     /// No command was given after this time, apart from this release.
     pub fn given_by(&self, apart_from: ReleaseId) -> Time {
         match self.release {
