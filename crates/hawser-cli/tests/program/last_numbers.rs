@@ -96,6 +96,23 @@ fn what_was_sent_to_a_dead_receiver_gets_its_numbers_although_both_ends_rename_t
 }
 
 #[test]
+fn what_was_sent_to_a_silent_receiver_gets_its_numbers_although_reloads_change_the_id() {
+    let (fixture, reader) = files(None);
+    let (_reader, crane) = (UdpSocket::bind(reader).unwrap(), fixture.start("endpoint crane.toml"));
+    let console = Console::start(&fixture);
+    console.send(3, |it| it.messages.passed_on == 3);
+    drop(crane);
+    console.send(7, |it| it.messages.sent == 10);
+    fixture.edit("console.toml", "id = 1", "id = 2");
+    console.service.reload().unwrap();
+    let crane = fixture.start("endpoint crane.toml");
+    fixture.edit("crane.toml", "id = 1", "id = 2");
+    crane.signal(Signal::HUP);
+    let told = crane.wait_for(|it| matches!(it, Event::LostAfterEnd(_)));
+    assert_eq!(told, Event::LostAfterEnd(Numbers { epoch: console.epoch, first: 3, count: 7 }));
+}
+
+#[test]
 fn a_sender_that_stops_for_a_boot_tells_its_last_number_afterwards() {
     let (fixture, reader) = files(None);
     // The crane is another machine, so the boot leaves its notes.

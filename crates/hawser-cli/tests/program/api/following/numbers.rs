@@ -155,3 +155,22 @@ fn a_direct_driver_gets_numbers_for_the_sends_that_wait_in_a_ring_when_its_crane
     eventually("each has a number", || read().0 >= sent);
     assert_eq!(read().0, sent);
 }
+
+/// The crane waits that long for the desk's call, which need not come.
+#[test]
+fn the_time_after_a_direct_drive_is_no_incident() {
+    let Some(mut site) = in_own_network().map(|()| Site::start("direct")) else { return };
+    let stalls = hawser_testkit::Standstills::from_now();
+    // This reads its log so far.
+    site.crane.reload().unwrap();
+    site.confirm(NORTH, "desk release desk-0001");
+    thread::sleep(Duration::from_secs(4));
+    site.crane.stop(Signal::TERM);
+    let stood: Duration = stalls.lengths().iter().sum();
+    for event in site.crane.last_events() {
+        if let Event::Incident(it) = event {
+            let gap = Duration::from_millis(it.gap_ms);
+            assert!(gap < stood + Duration::from_secs(3), "{it:?}");
+        }
+    }
+}
