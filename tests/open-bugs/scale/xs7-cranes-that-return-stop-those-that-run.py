@@ -39,8 +39,8 @@ def play():
     assert lag < 50, "the applications had too little time"
     missed = 1 - min(delivered(rows, sources, began, began + 2) for sources in (BUSY, [DESK + it for it in BUSY]))
     return (
-        missed > 0.05
-        and f"cranes that ran throughout missed {missed:.0%} in the first two seconds, with gaps of up to {longest:.2f} s"
+        missed > 0.001
+        and f"cranes that ran throughout missed {missed:.1%} in the first two seconds, with gaps of up to {longest:.2f} s"
     )
 
 

@@ -4,11 +4,12 @@
 //! instead, in a [rush](hawser_trunk::Rush) or beside a thread that is short of time. Both ends then stay idle. One calls
 //! at the intervals of its [`Search`](super::search::Search) until it has its answer, and the other answers each call once.
 
+use hawser_wire::format::Kind;
 use hawser_wire::format::control::ThreadLoad;
 use hawser_wire::{Role, TICK, Time, TimeDelta};
 
-use super::Connection;
 use super::search::RETRY_INTERVAL;
+use super::{Connection, Handshake};
 
 /// The shortest keep-alive of a full and crowded thread. A peer whose keep-alive is late sends several times as much, so a thread
 /// must not promise more than it can keep. No relay forgets an end in this time, whatever tick it was told.
@@ -27,6 +28,22 @@ impl Connection {
         self.search.note_rush(now);
     }
 
+    /// Whether a record of this kind may wait, in a rush, until the connections that run have been served. That is so for
+    /// a handshake, and for what leads to it or follows it before any message, unless an operator's command waits for them.
+    pub fn may_wait_in_rush(&self, turn_began: Time, kind: Kind) -> bool {
+        // After a stall of this end all peers are missing, and all messages are old. So it goes by when the peer was last heard.
+        let is_new = || {
+            (!self.has_peer(turn_began) || self.is_opening())
+                && self.confirmed_session().is_none_or(|it| it.liveness.is_unused(it.used_at))
+        };
+        let may_wait = match kind {
+            Kind::Initiation | Kind::Response => true,
+            Kind::Control | Kind::Status => is_new(),
+            _ => false,
+        };
+        may_wait && !matches!(&self.handshake, Handshake::Initiator(it) if it.has_command())
+    }
+
     pub(super) fn is_in_rush(&self, now: Time) -> bool {
         self.search.knows_of_rush(now) || self.session.as_ref().is_some_and(|it| it.peer_in_rush)
     }
@@ -34,7 +51,8 @@ impl Connection {
     pub(super) fn is_paced(&self, now: Time) -> bool {
         let Some(session) = self.confirmed_session() else { return self.is_in_rush(now) };
         let load = self.thread_load.max(session.peer_load);
-        session.is_unused(now) && (load >= ThreadLoad::High || self.is_in_rush(now))
+        session.is_aside()
+            || (session.is_unused(now) && (load >= ThreadLoad::High || self.is_in_rush(now)))
     }
 
     /// Begins to call when there is no peer, or when its control packets are overdue.
@@ -153,6 +171,7 @@ impl Connection {
             }
             _ => TimeDelta::ZERO,
         };
-        self.activity.set_keep_alive(self.config.keep_alive.max(stretched));
+        let keep_alive = self.config.keep_alive.max(stretched);
+        self.activity.set_keep_alive(if self.is_aside() { FULL_KEEP_ALIVE } else { keep_alive });
     }
 }
