@@ -28,7 +28,7 @@ Marks at 500 ms cannot report a loss within 100 ms, and at 140 ms a connection w
 | 200 send, and their idle keep-alives take three quarters of the thread | none in 7 s. A standby has 181 after 2 s |
 
 Back at 0.8 of the capacity, all were whole within 250 ms in the fourth row's runs. Before, that took 1.75 s.
-In virtual time 120 send where 40 fit. None was whole before. Now it is 0, 0, 26, 32, 32.
+In virtual time 120 send where 40 fit. None was whole before. Now it is 0, 0, 31, 33, 33. If the load then falls to 32 cranes that were all aside, the last is back after 1 to 2 s, where the aim is 0.5 s.
 
 ## What each part gains, and what failed
 
@@ -37,7 +37,7 @@ In virtual time 120 send where 40 fit. None was whole before. Now it is 0, 0, 26
 - **A step needs messages that are being lost.** When any verdict of the line counted, a harmless queue of 10 ms took 62 cranes down to 22.
 - **Beside paused video it waits for longer.** A sender on a quarter of its core put 32 of 48 cranes aside at the start of an overload, although it then carries 99.8% of their commands. A wait of four times the slack still did so on one seed of eight.
 - **A wait that doubles after a step is the next verdict.** The line judges only later input, and after a first step of 0.88 that took 1 s to come.
-- **Room counts half.** A step from 75 to 116 cranes overloaded the thread again.
+- **Room counts half.** A step from 75 to 116 cranes overloaded the thread again. But any room takes one back: rounded down, 31 of 32 stayed so for good.
 - **Missing peers go aside too.** A late thread misses live ones, and ten of those stayed awake.
 - *Failed:* to skip all late control packets of connections that are aside. Four runs by turns showed no difference, and those connections began new handshakes.
 

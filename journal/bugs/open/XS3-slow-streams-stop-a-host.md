@@ -15,7 +15,7 @@ Found by the outside test at the system's limits (a model), on real processes.
 **Tests.** `at_three_times_its_capacity_in_slow_streams_a_thread_keeps_most_of_that_whole`, which had no whole crane before, and `consoles/aside.rs`.
 
 **Left.** If all the load comes at once, the peers answer the first 200 ms of lateness with several times as many packets. That backlog costs every crane 1 to 2 s, and more from about six times the capacity.
-A thread that its peers' keep-alives alone nearly fill still delivers next to nothing. To try: bound the time for which a turn reads control packets, since one such turn of 300 ms delays the first step.
+Cranes that were aside can need 2 s to come back. A thread that its peers' keep-alives alone nearly fill still delivers next to nothing. To try: bound the time for which a turn reads control packets, since one such turn of 300 ms delays the first step.
 
 [Its script](../../../tests/open-bugs/scale/xs3-slow-streams-stop-a-host-and-no-standby-helps.py) is expected to fail. It offered six and eight times the capacity, on six cores that its own cranes overloaded.
 

@@ -61,7 +61,9 @@ impl Endpoint {
         }
         let step = 1.0 + (factor - 1.0) / share.max(LEAST_SHARE);
         let step = step.min(step.midpoint(SURE_STEP)).clamp(STEPS[0], STEPS[1]);
-        let wanted = ((carried.len() as f64 * step) as usize).max(FEWEST);
+        // Any measured room takes one more back. In longer turns a thread carries more than its busy share shows.
+        let wanted = carried.len() as f64 * step;
+        let wanted = (if gives_up { wanted } else { wanted.ceil() } as usize).max(FEWEST);
         // The peers hear of it after the next turn, which may be as long as this one.
         let heard_at = if gives_up { now + (now - self.turn_began) + HEARD_WITHIN } else { now };
         let moved = if gives_up && wanted < carried.len() {
