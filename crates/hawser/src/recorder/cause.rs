@@ -266,11 +266,13 @@ impl<'a> Evidence<'a> {
             false => (Direction::Send, outwards),
         };
         let paths = Vec::from_iter(self.working(direction));
-        let times_all = |fails: &dyn Fn(Packets) -> bool| {
+        let all_for_ms = |fails: &dyn Fn(Packets) -> bool| -> u64 {
             let pairs = self.within.clone().skip(1).filter(|_| !paths.is_empty());
-            pairs.filter(|&end| paths.iter().all(|it| fails(it[end - 1].merged(it[end])))).count()
+            let ends =
+                pairs.filter(|&end| paths.iter().all(|it| fails(it[end - 1].merged(it[end]))));
+            ends.map(|end| u64::from(self.trace.steps[end].ms).max(1)).sum()
         };
-        let all_at_once = |fails: &dyn Fn(Packets) -> bool| times_all(fails) > 0;
+        let all_at_once = |fails: &dyn Fn(Packets) -> bool| all_for_ms(fails) > 0;
         let is_late = |it: Packets| f64::from(it.delay_ms) >= self.deadline_ms as f64 * LATE;
         let is_lossy = |it: Packets| {
             f64::from(it.missing) > (f64::from(it.arrived) + f64::from(it.missing)) * LOSSY
@@ -285,6 +287,10 @@ impl<'a> Evidence<'a> {
             Direction::Send => self.lost_upstream * 2 > lost,
             Direction::Receive => self.upstream_outage_ms() > 0,
         };
+        // A flood fills a queue or a thread now and then. That is its effect, unless it lasts for a good part of the gap.
+        let is_passing = |ms: u64| ms * 3 < self.gap_ms() && self.has_flood();
+        let (late_ms, full_ms) =
+            (all_for_ms(&is_late), self.total(|it| if it.peer_full > 0 { it.ms } else { 0 }));
         if self.total(|it| it.paused.into()) * 2 > lost {
             Cause::Overloaded
         } else if self.total(|it| it.stalled_ms) >= self.deadline_ms.max(self.gap_ms() / 2) {
@@ -293,13 +299,15 @@ impl<'a> Evidence<'a> {
             // A message is also late if this end is held up while it hands that over.
             let has_stalled = self.total(|it| it.stalled_ms) * 2 > self.gap_ms();
             if has_stalled || all_at_once(&is_late) { Cause::Unknown } else { Cause::Undelivered }
-        } else if times_all(&is_late) * 2 > times_all(&|it| is_lossy(it) && !is_late(it)) {
+        } else if late_ms * 2 > all_for_ms(&|it| is_lossy(it) && !is_late(it))
+            && !is_passing(late_ms)
+        {
             Cause::PathsSlow
         } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {
             if has_holes { Cause::PathsLossy } else { Cause::Unknown }
         } else if is_upstream {
             Cause::Upstream
-        } else if self.total(|it| it.peer_full.into()) > 0 {
+        } else if full_ms > 0 && !is_passing(full_ms) {
             if self.has_surge(direction) { Cause::Unknown } else { Cause::PeerOverloaded }
         } else if direction == Direction::Receive && self.is_switched {
             // A loss that was passed on looks like a message that was shed.
