@@ -24,6 +24,8 @@ const MEMORY: TimeDelta = TimeDelta::from_millis(100);
 /// The share of a core that it usually gets is that of so much time in which it wanted to run. A hypervisor's slow
 /// spells last for up to about half of that.
 const CORE_MEMORY: TimeDelta = TimeDelta::from_secs(1);
+/// If it is behind for longer, the share that it gets now is the usual one.
+const LONGEST_SPELL: TimeDelta = TimeDelta::from_millis(600);
 /// Over a few windows, the thread's share falls short of the usual one by chance, by about this part of what others take.
 const UNEVEN: f64 = 0.25;
 /// It often waits for its core if others usually take this share.
@@ -94,6 +96,8 @@ pub struct Line {
     /// Its processor time when the last window ended.
     run_time: TimeDelta,
     core: Core,
+    /// For how long it has not caught up. One stall counts for no more than [`MEMORY`].
+    behind_for: TimeDelta,
     queue: Option<Queue>,
     /// The short and the long measurement of its room.
     rooms: [Room; 2],
@@ -124,6 +128,8 @@ pub struct Load {
 pub struct Inputs {
     /// Those of its connections, whether it has taken them in or shed them.
     pub honest: u64,
+    /// Those of them that were shed because they had waited until their deadline.
+    pub late: u64,
     /// A connection has refused them, or sends more than is fair.
     pub junk: u64,
     /// The time for floods of datagrams that anyone could have sent.
@@ -326,6 +332,10 @@ impl Line {
         self.window.earlier_stall = self.stall;
         let wanted = if self.load.is_behind { length } else { window.busy };
         self.core.add(wanted, window.ran);
+        self.behind_for = (self.behind_for + length.min(MEMORY)) * u64::from(self.load.is_behind);
+        if self.behind_for > LONGEST_SPELL {
+            self.core.evidence = self.core.evidence.min(MEMORY);
+        }
         if factor < 1.0 {
             self.note_step(now);
             // This spell has not passed, so the next steps go by the share that it gets from now on.
@@ -343,7 +353,9 @@ impl Line {
         last_wait: TimeDelta,
     ) -> f64 {
         let Load { wait, overflows, .. } = self.load;
-        let shed = (1.0 - self.last_place(wait)).min(1.0);
+        // No stall excuses a wait beyond the deadline, and to shed all that keeps the wait from growing.
+        let late = inputs.late as f64 / inputs.honest.max(1) as f64;
+        let shed = (1.0 - self.last_place(wait)).max(late).min(1.0);
         let saved = (shed * (1.0 - SHED_COST)).max(window.shed * (1.0 - NUMBERED_COST));
         // A socket tells of what it dropped in a stall only as the thread catches up.
         let dropped =
@@ -421,7 +433,7 @@ mod tests {
     use super::*;
 
     const HONEST: Inputs =
-        Inputs { honest: 100, junk: 0, flooded_for: TimeDelta::ZERO, overflowed: 0 };
+        Inputs { honest: 100, late: 0, junk: 0, flooded_for: TimeDelta::ZERO, overflowed: 0 };
 
     fn ms(millis: u64) -> TimeDelta {
         TimeDelta::from_millis(millis)
@@ -509,6 +521,23 @@ mod tests {
         };
         assert_eq!(first(500), None);
         assert!(matches!(first(2_000), Some((2_500..3_500, ..1.0))), "{:?}", first(2_000));
+    }
+
+    /// It runs once in 40 ms, and its wait stays at the deadline only because it sheds what is later.
+    #[test]
+    fn input_that_is_shed_as_late_is_not_done_although_a_stall_excuses_its_wait() {
+        let moves = |late| {
+            let mut line = with_slack(50);
+            (1..25).any(|turn| {
+                let until = Time::default() + ms(40 * turn);
+                line.inputs = Inputs { late, ..HONEST };
+                line.note_clock(until);
+                line.note_wait(ms(60));
+                let worked = Worked { until, busy: ms(40), may_rest: false };
+                line.end_turn(worked, || ms(4 * turn)).is_some_and(|factor| factor < 0.8)
+            })
+        };
+        assert_eq!([0, 70].map(moves), [false, true]);
     }
 
     #[test]

@@ -55,6 +55,10 @@ pub(super) struct Desk {
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
+    /// The last end that its crane's session has not outlasted. The crane may have obeyed that.
+    pub unanswered: Option<Ended>,
+    /// The last grant that it has left for another of this host's. Its claims say for how long that has a trail.
+    pub left: Option<Grant>,
     /// The crane that has ended its drive since its last claim.
     pub freed: Option<u16>,
     /// What it is told, and the ticket of that.
@@ -153,6 +157,7 @@ impl Desk {
                 assignment: Assignment { operator, ..it.assignment.clone() },
                 began: it.began?,
                 revision: it.revision,
+                began_ns: it.began_at.as_nanos(),
                 is_confirmed: it.is_confirmed,
                 has_crane: it.is_listed,
                 takes_commands: it.drives && it.step >= Step::Desk,
@@ -285,7 +290,7 @@ impl Host {
         self.compare_service(number);
         self.compare_operator(number);
         self.compare_drivers(number);
-        self.advance(number);
+        self.advance(now, number);
         self.follow_turns(now, number);
         self.settle_releases(Some(now), number);
         self.ask_about_claim(number);
