@@ -53,6 +53,19 @@ The third row measures the machine: the sites lost messages all the time, so the
 An incident with several causes names one. `overloaded`, `peer_overloaded` and `handover` are not among the random faults.
 At a terminal of two centres and 12 cranes, half of them idle, takes, releases, stalls, a blackout and restarts gave 54 lines, all with the right cause.
 
+### Read again from the stored steps
+
+The test now prints the stored line of each incident that lacks the right cause. On three cores, seed 0 had 367 right, 10 unknown and 3 wrong. Beside other tests, seed 100 had 326, 10 and 14, and 16 with no line, as faults ran together.
+
+| mistake | now |
+| --- | --- |
+| A peer that was stopped between writing and sending its packets sent a few late ones, so a stall was `paths_slow` | Late packets count only if the peer was not absent |
+| A cut of seconds had no cause if a merged step held its first packet | A silence of half a second needs no empty step |
+| One late moment made seconds of heavy loss `paths_slow`, and one short silence made them `unknown` | The longer evidence counts |
+| One late step, or one with a full peer, made a flood `unknown` | Those count in a flood only if they last for a third of its gap |
+
+With the first three, seed 0 had 365 right, 12 unknown and none wrong. Eight of the twelve were floods, which led to the fourth.
+
 ## The store
 
 Files for each crane would take 340 MB at a large centre for 50 incidents each. Memory alone would lose the history at the restart that follows most trouble.

@@ -411,6 +411,11 @@ impl<H: Copy + Ord> Desk<H> {
         self.reservation.is_some()
     }
 
+    /// Whether a host has released it in its present session, with a crane or with none.
+    pub fn has_been_released(&self) -> bool {
+        self.hosts.values().any(|it| it.released > 0)
+    }
+
     /// Leaves its crane for good.
     pub fn release(&mut self, cause: Cause) {
         self.give_up(cause);

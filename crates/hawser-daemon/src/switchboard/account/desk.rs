@@ -27,7 +27,8 @@ const CHECKPOINTS: (usize, TimeDelta) = (12, TimeDelta::from_secs(5));
 /// `C` names a connection.
 pub(in super::super) struct Account<C> {
     crane: Option<(u16, u64)>,
-    has_had_crane: bool,
+    /// It has had a crane or a release since its start.
+    pub is_attended: bool,
     /// The applications have had their streams under this grant.
     has_worked: bool,
     ports: Vec<Flow>,
@@ -95,11 +96,11 @@ struct Flow {
 
 impl<C: Copy + Eq> Account<C> {
     pub fn new() -> Self {
-        let (crane, has_had_crane, has_worked, ports, checkpoint_at, picture) = Default::default();
+        let (crane, is_attended, has_worked, ports, checkpoint_at, picture) = Default::default();
         let (black_since, failing, gap, gaps, holder, lacks, is_served, told) = Default::default();
         Self {
             crane,
-            has_had_crane,
+            is_attended,
             has_worked,
             ports,
             checkpoint_at,
@@ -186,7 +187,7 @@ impl<C: Copy + Eq> Account<C> {
             (self.ports, self.gap, self.black_since) = Default::default();
         }
         self.lacks.iter_mut().for_each(Lack::end_drive);
-        (self.crane, self.has_had_crane, self.has_worked, self.holder) = (crane, true, false, None);
+        (self.crane, self.is_attended, self.has_worked, self.holder) = (crane, true, false, None);
     }
 
     fn fail(&mut self, now: Time, signs: (Time, Time)) {
@@ -224,7 +225,8 @@ impl<C: Copy + Eq> Account<C> {
     fn due(&mut self, now: Time) -> Option<Due> {
         let (new, (old, [own_at, all_at])) = (self.word(now), self.told);
         let state = |it: &Word| (it.is_black, it.gap.map(|it| (it.number, it.until.is_some())));
-        let due = if (new.crane, new.is_stranded) != (old.crane, old.is_stranded)
+        let for_all = |it: &Word| (it.crane, it.is_new, it.is_stranded);
+        let due = if for_all(&new) != for_all(&old)
             || (new.is_stranded && now - all_at >= TELL_ALL_EVERY)
         {
             Due::AllHosts
@@ -243,7 +245,7 @@ impl<C: Copy + Eq> Account<C> {
         let is_black = self.black_since.is_some_and(|it| now - it >= GRACE);
         Word {
             crane: self.crane.map(|it| it.0),
-            is_new: !self.has_had_crane,
+            is_new: !self.is_attended,
             is_black,
             is_stranded: is_black && !self.is_served,
             gap: self.gap.map(|(Gap { since, until }, _)| ToldGap {

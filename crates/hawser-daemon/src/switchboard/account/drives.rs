@@ -67,10 +67,10 @@ impl Board {
     /// Call it before the rules have the claim of the same note.
     pub fn hear(&mut self, now: Time, number: u16, (word, sent_at): (Word, Time)) {
         let Some(desk) = self.desks.get_mut(&number) else { return };
-        let last = desk.hearing.crane();
+        let Word { crane: last, is_new: was_new, .. } = desk.hearing.word();
         let lost = last.filter(|_| word.is_new);
         let lacked = desk.hearing.hear(now, (word, sent_at));
-        if word.crane != last {
+        if word.crane != last || (was_new && !word.is_new) {
             self.forget_driver(number, word.crane.or(lost));
         }
         let drives = |crane: &u16| self.rules.driver(*crane) == Some(number);

@@ -28,6 +28,8 @@ pub(in super::super) struct Hearing {
     told: Option<Gap>,
     /// The latest time in which the host has had no word, and whether that is surely a gap.
     silence: Option<(Gap, bool)>,
+    /// How much of what each direction has lacked was in that silence.
+    in_silence: [TimeDelta; 2],
 }
 
 impl Hearing {
@@ -46,8 +48,25 @@ impl Hearing {
             self.waited = TimeDelta::ZERO;
         }
         let follows = is_own && last.crane == word.crane && now - last_at < STRANDED_FOR;
-        let more = |way: usize| word.lacked[way].saturating_sub(last.lacked[way]);
-        [0, 1].map(|way| TimeDelta::from_micros(if follows { more(way) } else { 0 }))
+        [0, 1].map(|way| {
+            let more = if follows { word.lacked[way].saturating_sub(last.lacked[way]) } else { 0 };
+            self.beyond_silence(now, way, TimeDelta::from_micros(more))
+        })
+    }
+
+    /// A silence has counted already, so what the desk has `lacked` in it only shows that it was a gap.
+    fn beyond_silence(&mut self, now: Time, way: usize, lacked: TimeDelta) -> TimeDelta {
+        let is_recent = |it: &&mut (Gap, bool)| now - it.0.until.unwrap_or(now) < SILENT_AFTER;
+        let Some((gap, is_gap)) = self.silence.as_mut().filter(is_recent) else { return lacked };
+        let length = gap.until.unwrap_or(now) - gap.since;
+        if length < GRACE {
+            return lacked;
+        }
+        // It was noticed late, and the last of its misses come after its end.
+        let counted = lacked.min(length + GRACE - self.in_silence[way]);
+        self.in_silence[way] = self.in_silence[way] + counted;
+        *is_gap |= counted > TimeDelta::ZERO;
+        lacked - counted
     }
 
     /// Call it often, with the desk's crane at this host, and whether that is driven directly. A direct drive may go on
@@ -63,11 +82,12 @@ impl Hearing {
         self.waited = self.waited + step;
         let lasting = self.silence.as_mut().filter(|it| it.0.until.is_none());
         match (lasting, !is_heard || self.waited > SILENT_AFTER) {
-            (Some((gap, is_gap)), true) => *is_gap = !is_direct && now - gap.since >= GRACE,
+            (Some((gap, is_gap)), true) => *is_gap |= !is_direct && now - gap.since >= GRACE,
             (Some((gap, _)), false) => gap.until = Some(now),
             (None, true) => {
                 let overdue = if is_heard { self.waited - TELL_EVERY } else { TimeDelta::ZERO };
                 self.silence = Some((Gap { since: now - overdue, until: None }, false));
+                self.in_silence = Default::default();
             }
             (None, false) => {}
         }
@@ -101,8 +121,7 @@ impl Hearing {
         (now - end(later) < SHOWN_FOR).then_some(Gap { since, ..*later })
     }
 
-    /// The one that its last word names.
-    pub fn crane(&self) -> Option<u16> {
-        self.word.0.crane
+    pub fn word(&self) -> Word {
+        self.word.0
     }
 }

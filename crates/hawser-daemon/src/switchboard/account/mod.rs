@@ -44,7 +44,7 @@ const MISSES_EVERY: TimeDelta = TimeDelta::from_millis(250);
 pub(super) struct Word {
     /// Its crane's number.
     crane: Option<u16>,
-    /// It has had none since its start.
+    /// It has had none since its start, and no release.
     is_new: bool,
     /// Its applications get nothing of that, and whether that is because no host serves it.
     is_black: bool,

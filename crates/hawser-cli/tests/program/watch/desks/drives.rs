@@ -74,7 +74,9 @@ fn a_crane_whose_driver_has_restarted_is_not_good_until_somebody_sees_to_that() 
     port.desks[0] = port.fixture.start("endpoint fleet/desks/desk-0001.toml");
     port.expect_listed(0, "desk-0001 has no crane\n");
     port.expect_desk_gets_nothing(NORTH_1);
-    port.confirm("desk release desk-0001", 0);
+    // The crane's host hears of this only from the desk.
+    port.expect_listed(1, "desk-0001 has no crane\n");
+    port.confirm("desk release desk-0001", 1);
     port.expect_good(NORTH_1);
 }
 

@@ -274,3 +274,22 @@ fn a_desk_that_is_heard_and_says_nothing_is_not_served() {
     }
     assert!(hearing.gap(at(9_000)).is_some_and(|it| it.since <= at(4_000) && it.until.is_none()));
 }
+
+#[test]
+fn what_a_desk_has_lacked_in_its_silence_counts_once_and_as_a_gap() {
+    for is_direct in [false, true] {
+        let mut hearing = Hearing::default();
+        let word =
+            |lacked| super::Word { crane: Some(1), lacked: [lacked; 2], ..Default::default() };
+        for ms in (0..=3_000).step_by(50) {
+            hearing.look(at(ms), Some((1, is_direct)), !(1_000..3_000).contains(&ms));
+            if ms == 800 {
+                hearing.hear(at(ms), (word(0), at(ms)));
+            }
+        }
+        assert_eq!(hearing.hear(at(3_100), (word(2_100_000), at(3_100))), [TimeDelta::ZERO; 2]);
+        let gap = hearing.gap(at(3_100)).unwrap();
+        assert_eq!((gap.since, gap.until), (at(1_000), Some(at(3_000))));
+        assert_eq!(hearing.hear(at(4_100), (word(3_500_000), at(4_100))), [SECOND; 2]);
+    }
+}
