@@ -8,8 +8,8 @@ Found by the outside test of the core (a model), on real processes.
 
 **Cause.** Both ends kept the claims with which the drive began.
 
-**Fix.** A lower `distance` ends the drive, and `fleet --dry-run` says so. Another `min_delay`, `mtu`, `metered` or `clock_error` gives the desk a new connection in the same drive.
+**Fix.** A lower `distance` ends the drive, and `fleet --dry-run` says so. A lower `min_delay` or a wider `clock_error` gives the desk a new connection in the same drive.
 
 **Cost.** The first needs a new assignment, and the second begins new epochs.
 
-**Test.** `a_direct_drive_outlasts_a_longer_distance_and_ends_with_a_shorter_one` and `a_direct_drive_gets_a_new_connection_for_its_hosts_new_min_delay`. Both failed before.
+**Test.** `a_direct_drive_outlasts_a_longer_distance_and_ends_with_a_shorter_one` and `a_direct_drive_gets_a_new_connection_only_for_a_min_delay_below_that_of_its_start`. Both failed before.
