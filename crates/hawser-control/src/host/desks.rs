@@ -48,8 +48,9 @@ pub(super) struct Desk {
     pub others_by: Time,
     /// The date of the last assignment in that revision is not before this.
     pub dated_from: Time,
-    /// It has obeyed no release that was given after this.
-    pub stopped_by: Time,
+    /// If it has been released and then assigned, a release from after this time follows one of the two. For the assignment
+    /// that is only likely: it takes the desk's word to have been under way for half the time that it can have been.
+    pub reassigned_by: Time,
     /// Until then a crane that its claim does not name may deliver its commands.
     pub trail_until: Option<Time>,
     /// The last grant that its crane has listed to this host, with the run of that record.
@@ -269,7 +270,9 @@ impl Host {
         desk.others_by = if is_known { bound.min(desk.others_by) } else { bound };
         let date = sent_at - TimeDelta::from_nanos(claim.date_age_ns);
         desk.dated_from = if is_known { date.max(desk.dated_from) } else { date };
-        desk.stopped_by = latest_of(now, TimeDelta::from_nanos(claim.release_age_ns));
+        let released_by = latest_of(now, TimeDelta::from_nanos(claim.release_age_ns));
+        let (written_at, age) = (now - (now - sent_at) / 2, claim.date_age_ns);
+        desk.reassigned_by = released_by.min(latest_of(written_at, TimeDelta::from_nanos(age)));
         desk.trail_until = Some(now + TimeDelta::from_nanos(claim.trail_ns));
         let wants_reply = claim.wants_reply;
         (desk.claim, desk.freed) = (Some(claim), None);

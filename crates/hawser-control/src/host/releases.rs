@@ -117,7 +117,7 @@ impl Host {
     }
 
     /// Has the desk judge its releases, and drops those that it must refuse. Doubt counts for a stop. But a client may release
-    /// a desk at all hosts and assign it again at once, so one that is kept yields if the desk has obeyed another as late.
+    /// a desk at all hosts and assign it again at once, so one that is kept yields if that is what seems to have happened.
     pub(super) fn judge_releases(&mut self, number: u16) {
         for index in (0..self.desks[&number].releases.len()).rev() {
             let desk = &self.desks[&number];
@@ -127,7 +127,7 @@ impl Host {
             let has_crane = claim.holding.assignment.is_some();
             let Release { given, may_end_drive, .. } = release.command;
             release.is_obeyed |= claim.released >= release.number;
-            let wins_in_doubt = release.caller.is_some() || desk.stopped_by < given.earliest;
+            let wins_in_doubt = release.caller.is_some() || desk.reassigned_by < given.earliest;
             let verdict = match release {
                 Pending { is_obeyed: true, .. } => Ok(()),
                 Pending { is_overtaken: true, .. } => Err(Refusal::TooOld),

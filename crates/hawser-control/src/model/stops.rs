@@ -70,6 +70,24 @@ fn a_kept_release_wins_against_an_assignment_with_an_earlier_date() {
     }
 }
 
+/// All three commands are closer than the desk's delay to the second host.
+#[test]
+fn a_kept_release_wins_although_another_has_come_just_before_the_assignment() {
+    for direct in ROUTES {
+        let mut story = Story(World::new(1, (1, direct), false), Vec::new());
+        story.stop_hearing_desk(1);
+        story.wait(1_000);
+        for (host, to, gap) in [(0, None, 2), (0, Some((0, Control)), 30), (1, None, 0)] {
+            story.0.give_dated(host, for_desk(0, to), 0);
+            story.deliver();
+            story.wait(gap);
+        }
+        assert!(story.0.drive_of(0).is_some());
+        story.0.deliver_slowly(45);
+        assert_eq!((story.0.heal(), story.0.drive_of(0)), (None, None), "{direct}");
+    }
+}
+
 /// The first host waits for a crane that does not answer, and has the desk reserved.
 #[test]
 fn a_release_waits_for_no_earlier_assignment_of_another_host() {
