@@ -19,6 +19,7 @@ const STAND_INS: &str = r#"
         case "$1 $2" in
         disable*) shift 2; for unit; do rm -f "$root/$unit".*; done ;;
         is-enabled*) [ -e "$root/$unit.enabled" ] && echo enabled ;;
+        is-active*) [ -e "$root/$unit.running" ] ;;
         "enable --now") touch "$root/$unit.enabled" && systemctl restart "$unit" ;;
         enable*) touch "$root/$unit.enabled" ;;
         *) [ "$unit" != "${failing:-}" ] && touch "$root/$unit.running" && echo "$1" >"$root/verb" ;;
@@ -128,6 +129,29 @@ fn a_unit_that_was_stopped_stays_so_if_it_does_not_start() {
     office.succeeds("stop_on crane-0001");
     office.fails("failing=hawser-endpoint@main; deploy crane-0001", "");
     assert!(office.units("crane-0001").is_empty());
+}
+
+#[test]
+fn one_that_runs_is_not_stopped_for_refusing_its_file() {
+    let office = Office::new();
+    office.fails(
+        "rm hosts/crane-0001/*.enabled; failing=hawser-endpoint@main; deploy crane-0001",
+        "",
+    );
+    assert!(office.units("crane-0001").contains(&"hawser-endpoint@main.running".into()));
+}
+
+#[test]
+fn a_stolen_crane_is_listed_also_if_it_has_left_the_fleet_or_the_list_is_lost() {
+    let office = Office::new();
+    office.add("revoked_cranes = ['2']");
+    office.0.edit("inventory.toml", "'1-2'", "'1'");
+    office.succeeds("roll_out");
+    office.0.edit("inventory.toml", "a = '1'", "a = '1-2'");
+    office.succeeds("roll_out");
+    assert!(office.units("crane-0002").is_empty());
+    office.succeeds("rm fleet/stolen; hawser fleet inventory.toml --out fleet --adopt");
+    office.fails("deploy crane-0002", "stolen");
 }
 
 #[test]

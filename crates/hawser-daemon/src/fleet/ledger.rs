@@ -361,9 +361,8 @@ impl Ledger {
         self.unlisted = changes.iter().cloned().collect();
         changes.iter().for_each(|(name, _)| self.note_earlier(output, name));
         self.save(output, Durability::Synced)?;
-        if matches!(self.origin, Origin::Kept | Origin::Migrated) {
-            output.add_stolen(newly_stolen(inventory, &self.deployed, &plan.deployment))?;
-        }
+        let last = matches!(self.origin, Origin::Kept | Origin::Migrated).then_some(&self.deployed);
+        output.add_stolen(newly_stolen(last, &plan.deployment))?;
         output.remove_temporaries(&plan);
         migration::remove_small_files(output)?;
         output.list_targets(inventory)?;

@@ -72,19 +72,12 @@ pub fn unknown_pasts(
         .collect()
 }
 
-/// The files of the machines that have been stolen since the `old` run, and keep their place in the fleet.
-pub(super) fn newly_stolen(
-    inventory: &Inventory,
-    old: &Deployment,
-    new: &Deployment,
-) -> Vec<String> {
-    let is_new = |it: String| count(&old.thefts, &it) < count(&new.thefts, &it);
-    inventory
-        .machines()
-        .into_iter()
-        .filter(|it| it.names().any(is_new))
-        .map(|it| it.file())
-        .collect()
+/// The machines that have been stolen since the `old` run, or ever if none is known. They may have left the fleet, or
+/// their centre.
+pub(super) fn newly_stolen(old: Option<&Deployment>, new: &Deployment) -> Vec<String> {
+    let is_new =
+        |(name, times): &(&String, &u32)| old.is_none_or(|it| count(&it.thefts, name) < **times);
+    new.thefts.iter().filter(is_new).map(|it| it.0.clone()).collect()
 }
 
 /// A warning for an operator who revokes a stolen host's cranes, which leaves that host its own key.

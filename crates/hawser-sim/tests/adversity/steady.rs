@@ -193,3 +193,24 @@ fn a_receiver_forgets_its_refusal_when_the_sender_removes_the_stream() {
     rig.run(SECOND);
     assert!(!is_refusing(&mut rig));
 }
+
+#[test]
+fn what_a_blackout_has_taken_is_sent_again_before_its_steady_age() {
+    for (latency_ms, blackout) in [(2_990, 500 * MS), (1_500, 700 * MS)] {
+        let mut setup = Setup::one_clean_path(1).streams(1, 200);
+        setup.scenario.deadline_ms = 3_000.0;
+        let mut rig = setup.build();
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(latency_ms)));
+        let mut rig = rig.open();
+        rig.run(4 * SECOND);
+        for (is_cut, span) in [(true, blackout), (false, 6 * SECOND)] {
+            rig.cut_at_cranes(0, is_cut);
+            rig.run(span);
+        }
+        let until = rig.now() - 4 * SECOND;
+        let messages =
+            rig.history().messages.iter().filter(|it| (OPENED + 1..until).contains(&it.at));
+        let latest = messages.map(|it| it.delivered_at.map_or(Nanos::MAX, |at| at - it.at)).max();
+        assert!(latest.is_some_and(|it| it < (latency_ms + 10) * MS), "{latency_ms}: {latest:?}");
+    }
+}

@@ -16,11 +16,15 @@ pub struct MissingTimer {
 }
 
 impl MissingTimer {
+    pub fn serves(deadline: TimeDelta) -> bool {
+        deadline >= LEAST_DEADLINE
+    }
+
     /// Call it at each mark, with the first symbol that is `wanted` and the end of those that the sender has `named`.
     pub fn update(&mut self, now: Time, (wanted, named): (u64, u64), deadline: TimeDelta) {
         self.awaited.take_if(|(number, _)| *number != wanted);
         if wanted < named
-            && deadline >= LEAST_DEADLINE
+            && Self::serves(deadline)
             && now - self.awaited.get_or_insert((wanted, now)).1 >= ASK_AFTER
         {
             self.asks_before = named;
