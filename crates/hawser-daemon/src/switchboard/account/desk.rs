@@ -128,6 +128,11 @@ impl<C: Copy + Eq> Account<C> {
         }
     }
 
+    /// Whether this port has had a stream of its crane. Any other has no part in a gap.
+    pub fn has_shown(&self, name: &str) -> bool {
+        self.ports.iter().any(|it| it.name == name)
+    }
+
     /// Call it often, with the ports that bring the crane's streams.
     pub fn update(
         &mut self,

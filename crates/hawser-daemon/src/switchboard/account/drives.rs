@@ -5,7 +5,7 @@ use hawser_proto::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use super::super::board::Board;
-use super::{MISSES_EVERY, Word};
+use super::{MISSES_EVERY, TELL_EVERY, Word};
 
 /// What a host keeps for one crane.
 #[derive(Default)]
@@ -20,6 +20,7 @@ pub(in super::super) struct Books {
     known_driver: Option<(u16, u64)>,
     /// Its last driver, unless that was meant to lose it, and whether that has lost it. An operator may still sit there.
     driver: Option<(u16, bool)>,
+    changed_at: Time,
 }
 
 /// How a crane's desks are served.
@@ -36,8 +37,13 @@ impl Books {
     }
 
     /// Call it when the crane gets a driver, and with none when its session ends.
-    pub fn set_driver(&mut self, desk: Option<u16>) {
-        self.driver = desk.map(|it| (it, false));
+    pub fn set_driver(&mut self, now: Time, desk: Option<u16>) {
+        (self.driver, self.changed_at) = (desk.map(|it| (it, false)), now);
+    }
+
+    /// What is reported meanwhile is from before its present drive, or was cut off by the change.
+    pub fn changes_hands(&self, now: Time) -> bool {
+        now - self.changed_at < TELL_EVERY
     }
 }
 
@@ -77,7 +83,9 @@ impl Board {
         if let Some(crane) = lost.and_then(|it| self.cranes.get_mut(&it)) {
             crane.books.driver.iter_mut().for_each(|it| it.1 |= it.0 == number);
         }
-        if let Some(crane) = word.crane.filter(drives).and_then(|it| self.cranes.get_mut(&it)) {
+        if let Some(crane) = word.crane.filter(drives).and_then(|it| self.cranes.get_mut(&it))
+            && !crane.books.changes_hands(now)
+        {
             crane.books.lacked = [0, 1].map(|way| crane.books.lacked[way] + lacked[way]);
         }
     }
