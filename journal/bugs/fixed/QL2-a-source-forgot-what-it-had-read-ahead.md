@@ -8,7 +8,7 @@ Found by the outside test of clients (a model), on real processes.
 
 **Cause.** The cursor passed a message when the source borrowed it. At a stop the losses went to a bus that nobody read any more.
 
-**Fix.** A message or a loss stays unread until the source has passed it on. What it holds at a stop goes to the stream's next reader, in this run or the next.
+**Fix.** A message or a loss stays unread until the source has passed it on. What it holds at a stop goes to the stream's next reader, in this run or the next. At first the stop named it too, so a pipeline that played again counted it twice (QF10).
 
 **Cost.** One more lock for each buffer. After a restart of the pipeline, those losses have the field `earlier`.
 
