@@ -3,6 +3,7 @@
 //! It is in memory. If there is no room for that, it is in the state directory, under a name that has the boot's.
 //! The notes that are [`Saved`] for the next boot have another file there.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use hawser_io::{SharedMemory, Uninherited, boot_id, open_boot_file, remove_boot_file};
+use parking_lot::Mutex;
 
 use super::state::hash;
 
@@ -34,8 +36,12 @@ enum Place {
 }
 
 impl NoteFile {
-    /// Waits while another process has the file, for as long as that can take to stop.
+    /// Waits while another process has the file, for as long as that can take to stop. One that has not is waited for no more.
     pub fn await_last_run(name: &str, state_directory: Option<&Path>) {
+        static RUNNING: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+        if RUNNING.lock().contains(name) {
+            return;
+        }
         let (path, began) = (path_on_disk(name, state_directory), Instant::now());
         let is_in_use = || {
             let files = path.iter().map(File::open).chain([open_boot_file(name, false)]);
@@ -43,7 +49,11 @@ impl NoteFile {
                 .flatten()
                 .any(|it| matches!(it.try_lock_shared(), Err(fs::TryLockError::WouldBlock)))
         };
-        while is_in_use() && began.elapsed() < STOP_ENDS_WITHIN {
+        while is_in_use() {
+            if began.elapsed() >= STOP_ENDS_WITHIN {
+                RUNNING.lock().insert(name.into());
+                return;
+            }
             std::thread::sleep(LOOK_EVERY);
         }
     }
