@@ -37,6 +37,8 @@ impl Pooled {
                 Self { to, from: Box::new(socket), _client: None }
             }
         };
+        // The host has then accepted it, however long it has stood still.
+        terminal.modes();
         thread::sleep(Duration::from_millis(600));
         pooled
     }

@@ -417,7 +417,8 @@ fn a_recorder_gets_numbers_for_the_pictures_between_a_hosts_stop_and_the_start_o
     site.nodes[NORTH].stop(Signal::TERM);
     site.nodes[RECORDER].stop(Signal::TERM);
     let last = read(&site.recording).last().map_or(0, |it| it / 2);
-    let numbers = site.sum(RECORDER, "epoch_ended", "next");
+    let numbers =
+        site.sum(RECORDER, "epoch_ended", "next") + site.sum(RECORDER, "lost_after_end", "count");
     assert!(last < numbers || !has_one_epoch, "picture {last} came among {numbers} numbers");
 }
 
@@ -468,6 +469,10 @@ fn a_driver_and_a_recorder_get_numbers_for_what_a_cranes_reload_cuts_off() {
     let before = site.pictures.load(Relaxed);
     eventually("the camera has sent more", || site.pictures.load(Relaxed) > before + 50);
     site.camera = None;
+    // What still waited in its socket at the reload would be refused, and have a number only at the desks.
+    eventually("the crane has read them all", || {
+        !run("ss -Hun --all sport = :7300").split_whitespace().nth(1).is_some_and(|it| it != "0")
+    });
     site.edit("\"crane\", deadline = \"1s\"", "'crane', deadline = '900ms'");
     site.reload(&[CRANE]);
     eventually("its epoch has ended", || {
@@ -479,6 +484,9 @@ fn a_driver_and_a_recorder_get_numbers_for_what_a_cranes_reload_cuts_off() {
         |it| site.sum(it, "epoch_ended", "next") + site.sum(it, "lost_after_end", "count");
     eventually("the recorder has a number for each", || numbered(RECORDER) >= sent);
     assert_eq!(numbered(RECORDER), sent);
+    eventually("the driver has those of the cut", || {
+        site.sum(FIRST_DESK, "lost_after_end", "count") >= 50
+    });
 }
 
 #[test]

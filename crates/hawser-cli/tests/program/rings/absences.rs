@@ -92,7 +92,12 @@ fn the_successor_of_a_reader_that_hangs_through_a_reload_is_told_what_that_had_n
     pair.rewrite(CRANE, &[("video", "deadline = '21s'")]);
     pair.crane.reload().unwrap();
     drop(client);
-    let (_crane, mut receiver) = pair.receiver("video");
+    let (crane, mut taken) = (pair.attach(CRANE), None);
+    eventually("the service has seen its reader go", || {
+        taken = crane.peer("peer").unwrap().receiver("video").ok();
+        taken.is_some()
+    });
+    let mut receiver = taken.unwrap();
     let told = std::iter::repeat_with(|| next(&mut receiver)).find_map(|it| match it {
         Event::LostAfterEnd { epoch, numbers, .. } => Some((epoch, numbers)),
         _ => None,

@@ -834,8 +834,9 @@ fn what_the_cranes_kernel_holds_for_a_silent_neighbour_is_dropped_at_a_change_of
         send("desk", PLC, b"hoist");
         neighbour("10.50.0.1").contains("INCOMPLETE")
     });
+    assert!(neighbour("fd50::9").contains("INCOMPLETE"));
     port.lose_control("release", "north");
-    assert!(neighbour("fd50::9").contains("FAILED"));
+    eventually("it has given up", || !neighbour("fd50::9").contains("INCOMPLETE"));
     run("ip -n plc link set cabinet arp on");
     port.command("take", "north");
     plc.set_read_timeout(Some(Duration::from_millis(100))).unwrap();

@@ -136,12 +136,12 @@ fn a_direct_driver_gets_numbers_for_the_sends_that_wait_in_a_ring_when_its_crane
     };
     let send = || u64::from(sender.send(b"scan").is_ok());
     // The desk then has the drive's place in the count.
-    for _ in 0..10 {
-        eventually("a scan comes", || {
-            sent += send();
-            read().1
-        });
-    }
+    eventually("a scan is confirmed", || {
+        sent += send();
+        read();
+        let crane = crate::accounts::status(site.crane.pid());
+        crane.streams().any(|it| it.name == "scans" && it.messages.passed_on > 0)
+    });
     site.crane.signal(Signal::STOP);
     sent += (0..7).map(|_| send()).sum::<u64>();
     site.crane.signal(Signal::KILL);

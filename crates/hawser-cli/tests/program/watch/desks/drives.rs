@@ -24,6 +24,7 @@ impl Port {
 fn a_crane_is_not_good_while_its_drivers_player_reads_nothing() {
     let Some(mut port) = Port::start() else { return };
     port.player = None;
+    hawser_testkit::await_closed(7410);
     let stuck = UdpSocket::bind("127.0.0.1:7410").unwrap();
     rustix::net::sockopt::set_socket_recv_buffer_size(&stuck, 4_096).unwrap();
     port.expect_desk_gets_nothing(NORTH_1);
@@ -31,6 +32,7 @@ fn a_crane_is_not_good_while_its_drivers_player_reads_nothing() {
         troubled(NORTH_1, CRANE, Fault::DeskGetsNothing) == ["video"]
     });
     drop(stuck);
+    hawser_testkit::await_closed(7410);
     port.player = Some(application("127.0.0.1:7410"));
     port.expect_good(NORTH_1);
     port.hosts[0].wait_for(|it| {

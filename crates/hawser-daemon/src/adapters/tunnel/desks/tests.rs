@@ -152,6 +152,7 @@ fn a_new_socket_of_this_host_passes_at_an_old_port_whatever_its_hop_limit() {
     sockets.begin(Sockets::open_now());
     assert!(follow(&mut sockets) == Age::Old);
     drop(old);
+    hawser_testkit::await_closed(address.port());
     let _new = UdpSocket::bind(address).unwrap();
     hawser_testkit::eventually("it passes", || follow(&mut sockets) == Age::New);
 }
