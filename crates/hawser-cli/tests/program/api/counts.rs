@@ -484,9 +484,12 @@ fn a_driver_and_a_recorder_get_numbers_for_what_a_cranes_reload_cuts_off() {
         |it| site.sum(it, "epoch_ended", "next") + site.sum(it, "lost_after_end", "count");
     eventually("the recorder has a number for each", || numbered(RECORDER) >= sent);
     assert_eq!(numbered(RECORDER), sent);
-    eventually("the driver has those of the cut", || {
-        site.sum(FIRST_DESK, "lost_after_end", "count") >= 50
-    });
+    let (first, ends) =
+        (&site.lines(FIRST_DESK, "new_epoch")[0]["epoch"], site.lines(CRANE, "epoch_ended"));
+    let since_drive = ends.iter().skip_while(|it| it["epoch"] != *first);
+    let sent = since_drive.flat_map(|it| it["next"].as_u64()).sum();
+    eventually("so has the driver", || numbered(FIRST_DESK) >= sent);
+    assert!(sent > 50 && numbered(FIRST_DESK) == sent, "{sent}");
 }
 
 #[test]
