@@ -12,4 +12,8 @@ Found by the outside test of the monitor (a model), on real processes. The accou
 
 **Cost.** Misses in a drive's first second count only at the end that has them.
 
-**Test.** None yet but the finder's scripts.
+**Tests,** in `hawser-daemon`, in made-up time:
+
+- QM10: `a_watchers_gap_counts_for_its_picture_and_not_for_commands_that_it_never_had`
+- QM11: `a_crane_waits_for_its_restarted_driver_until_that_desk_is_removed`
+- QM17: `a_new_driver_is_charged_with_its_misses_only_after_the_change` and `a_new_driver_is_not_told_of_the_commands_that_the_change_has_cut_off`. Both set the time of the change themselves, and play no hand-over.

@@ -1,5 +1,6 @@
 //! Holds the status, the alerts, the incidents and the service level to what the applications have had.
 
+mod board;
 mod port;
 
 use std::ops::Range;
