@@ -10,3 +10,5 @@ Found by the outside test of the operator's tools (a model), on real processes.
 
 **Left.** No code was tried. To find notes by key and id would not mend it: the old release has noted neither, and on a host its process still runs and has the file locked.
 The new process would have to ask the old one, which has no such request.
+
+**Test.** `tests/open-bugs/upgrade/qo7-a-move-in-a-cut-leaves-messages-with-no-number.py`, on request.
