@@ -64,3 +64,16 @@ The system cases were not played with stops.
 | --- | --- |
 | `a_relay_keeps_nothing_for_an_initial…` | Its relay could not bind the port that the test had just closed. A child that another test starts holds a copy of each socket until its `exec`, which is the likely cause. The test now waits until the port is free |
 | `an_assignment_that_has_waited_at_a_paused_host…` | It failed once, outside CI: the paused host answered all three commands. Probably something else woke it, as the kernel does with an orphaned process group. That is not proved |
+
+## The desks' system cases
+
+CI failed once in `desks-faults-direct`. So that family was played in a loop on crowded cores, with its own seeds and fresh ones, and with variants that have two cranes and five times the messages.
+
+| build | runs | broke |
+| --- | --- | --- |
+| 564436ad, the case as it is | 15 | none |
+| 564436ad, the variants | 17 | 4, all with only kills and stops: [CI8](../bugs/fixed/CI8-a-watcher-misses-pictures-as-a-drive-begins.md) |
+| with that fix, both and `desks-orders-` | 120 | 1: [CI9](../bugs/fixed/CI9-an-earlier-take-follows-a-release-of-a-released-crane.md) |
+| with both fixes | 69 | none |
+
+More messages found in two minutes what the case itself had not in ten. On cores that a compiler shared, both `desks-orders-direct-` cases once could not be played, since a desk got no crane.
