@@ -12,4 +12,4 @@ Found by the outside test of clients (a model), on real processes.
 
 **Cost.** One more lock for each buffer. After a restart of the pipeline, those losses have the field `earlier`.
 
-**Test.** `what_a_source_with_a_file_has_read_ahead_when_it_stops_is_named_in_the_next_run`, which failed before the fix. Both scripts hold.
+**Test.** `what_a_source_with_a_file_has_read_ahead_when_it_stops_is_named_in_the_next_run`, and for QF10 `a_source_with_a_file_that_stops_and_plays_again_names_each_loss_once`. Each failed before its fix. Both scripts hold.
