@@ -471,7 +471,7 @@ fn a_driver_and_a_recorder_get_numbers_for_what_a_cranes_reload_cuts_off() {
     site.camera = None;
     // What still waited in its socket at the reload would be refused, and have a number only at the desks.
     eventually("the crane has read them all", || {
-        !run("ss -Hun --all sport = :7300").split_whitespace().nth(1).is_some_and(|it| it != "0")
+        run("ss -Hun --all sport = :7300").split_whitespace().nth(1).is_none_or(|it| it == "0")
     });
     site.edit("\"crane\", deadline = \"1s\"", "'crane', deadline = '900ms'");
     site.reload(&[CRANE]);
